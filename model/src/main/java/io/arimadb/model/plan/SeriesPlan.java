@@ -117,6 +117,11 @@ public record SeriesPlan(
         return grid.getKey(grid.findIndexAfter(key) - 1);
     }
 
+    /** Returns the grid whose interval a row stands for. That of a merged series is its series', if they share one. */
+    public TimeGrid getCalendar() {
+        return merged != null && merged.calendar() != null ? merged.calendar() : grid;
+    }
+
     /** Returns the number of rows that a mask tells from the readings. */
     public long getMaskedRowCount() {
         return onGap == OnGap.LIKELIHOOD ? statistics.filledCount() : 0;

@@ -48,6 +48,11 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
         return zero.refine(series).refine(series);
     }
 
+    /** Returns whether the rows determine the coefficients of the regressors beside the differences and the mean of {@code model}. */
+    public static boolean canEstimate(RegressionSeries series, ModelSpec model) {
+        return series.design().countTerms() == 0 || findEstimate(series, model).isPresent();
+    }
+
     /** As {@link #estimate} in one round, for a start. Returns nothing if the rows do not determine the coefficients. */
     static Optional<LeastSquares> findEstimate(RegressionSeries series, ModelSpec model) {
         LeastSquares zero = createZero(series, model);

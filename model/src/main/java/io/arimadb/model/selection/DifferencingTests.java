@@ -1,6 +1,5 @@
 package io.arimadb.model.selection;
 
-import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.LagSequences;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,9 +17,9 @@ final class DifferencingTests {
 
     private DifferencingTests() {}
 
-    /** Returns the one of {@code periods} that needs a difference, if any. */
-    static Optional<Integer> findDifferencedPeriod(double[] values, List<Integer> periods) {
-        double[] differences = subtractMean(new Differencing(List.of(1)).apply(values.clone()));
+    /** Returns the one of {@code periods} that needs a difference, if any, from a series' {@code firstDifferences}. */
+    static Optional<Integer> findDifferencedPeriod(double[] firstDifferences, List<Integer> periods) {
+        double[] differences = subtractMean(firstDifferences);
         ToDoubleFunction<Integer> product = lag -> LagSequences.dotShifted(differences, lag, differences);
         return periods.stream()
                 .max(Comparator.comparingDouble(product))

@@ -5,11 +5,9 @@ import io.arimadb.common.Blocking;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.rank.RankScores;
-import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.LagSequences;
 import io.arimadb.model.summary.SeriesChecks;
-import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,13 +24,10 @@ import java.util.Optional;
  * @param lagCount the level of the summary
  */
 record OrderScreen(
-        ChunkedSeries series, FitOptions options, Order template, int maxPlainCount, int stepCount, int lagCount) {
+        ScreenedSeries series, FitOptions options, Order template, int maxPlainCount, int stepCount, int lagCount) {
     private static final int MAX_SEASONAL_P = 2;
     private static final int MAX_SEASONAL_Q = 1;
-    private static final int MAX_FACTOR_LAG_COUNT = 1024;
-
-    /** Covers the spectra, the derivatives of a factor and the transforms' arrays. */
-    private static final int BYTES_PER_LAG = 32 * Double.BYTES;
+    static final int MAX_FACTOR_LAG_COUNT = 1024;
 
     /** The limit on the rows that serve only as lags. The rank of a search omits them for all its orders. */
     private static final double MAX_CONDITIONING_SHARE = 0.4;
@@ -44,9 +39,6 @@ record OrderScreen(
     private static final int MAX_MULTI_STEP_Q = 2;
 
     private static final double MIN_MULTI_STEP_GAIN = 0.002;
-
-    /** Differences that vary by less than this many units in the last place of the values are constant. */
-    private static final int ROUNDING_ULP_COUNT = 16;
 
     /** A larger inverse AR root is a unit root, which the order with one more difference has. */
     private static final double MAX_STATIONARY_RADIUS = 0.999;
@@ -62,15 +54,12 @@ record OrderScreen(
         if (!hasEnoughRows(template)) {
             return List.of();
         }
-        SeriesSummary summary = SeriesSummary.of(series, Differencing.of(template), lagCount);
-        if (Math.sqrt(summary.getVariance()) <= ROUNDING_ULP_COUNT * Math.ulp(summary.getMagnitude())) {
-            return List.of();
-        }
-        return series.callWithMemory(
-                "the choice of orders",
-                (long) BYTES_PER_LAG * (summary.getHead().length + MAX_FACTOR_LAG_COUNT),
-                () -> scoreOrders(Spectrum.ofSummary(
-                        summary, lagCount, options.getSpec(template).hasMean())));
+        return series.applyToSpectrum(
+                        Differencing.of(template),
+                        lagCount,
+                        options.getSpec(template).hasMean(),
+                        this::scoreOrders)
+                .orElse(List.of());
     }
 
     private List<Candidate> scoreOrders(Spectrum spectrum) {
@@ -136,7 +125,7 @@ record OrderScreen(
                     stepCount > 1 ? MAX_MULTI_STEP_Q : ArmaFit.MAX_DEGREE,
                     maxPlainCount);
         }
-        double maxLag = Math.min(Order.MAX_LAG, MAX_CONDITIONING_SHARE * (double) series.getRowCount());
+        double maxLag = Math.min(Order.MAX_LAG, MAX_CONDITIONING_SHARE * (double) series.getSegmentLength());
         int maxP = Math.clamp((int) (maxLag / factor.period()) - factor.d(), 0, MAX_SEASONAL_P);
         return ArmaFit.fitOrders(decimated, maxP, MAX_SEASONAL_Q, maxP + MAX_SEASONAL_Q);
     }
@@ -180,13 +169,14 @@ record OrderScreen(
     }
 
     private boolean hasEnoughRows(Order order) {
-        long readingCount = series.getRowCount() - series.getFilledRowCount();
-        return order.getConditioningRowCount() <= MAX_CONDITIONING_SHARE * (double) readingCount
+        long readingCount = series.getReadingCount();
+        return order.getConditioningRowCount()
+                        <= MAX_CONDITIONING_SHARE * (double) Math.min(readingCount, series.getSegmentLength())
                 && readingCount >= SeriesChecks.getRequiredRowCount(options.getSpec(order));
     }
 
     private double computePenalty(int parameterCount) {
-        double rowCount = (double) Math.min(series.getRowCount() - series.getFilledRowCount(), MAX_PENALIZED_ROW_COUNT);
+        double rowCount = (double) Math.min(series.getReadingCount(), MAX_PENALIZED_ROW_COUNT);
         return Math.max(
                 RankScores.computePenalty(parameterCount, rowCount) / rowCount,
                 stepCount > 1 ? MIN_MULTI_STEP_GAIN * parameterCount : 0);

@@ -4,21 +4,26 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.plan.SeriesPlan;
-import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.regression.LeastSquares;
 import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.selection.OrderScreen.Candidate;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.ReferenceSeries;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -65,9 +70,15 @@ public final class OrderSelector {
     /** Stands for the period of a seasonal difference in an order without one. */
     private static final int NO_PERIOD = 0;
 
-    private final ChunkedSeries series;
+    private final ScreenedSeries series;
     private final FitOptions options;
     private final boolean allowsSeasonalDifferences;
+    private final List<Integer> calendarPeriods;
+
+    /** Null unless the orders are checked against the search's regressors. */
+    private final @Nullable RegressionSeries checkedRegression;
+
+    private final Map<ModelSpec, Boolean> isEstimableByModel = new HashMap<>();
 
     /** The rows that the estimator sees under {@code plan}, and their regression if the search has one. */
     public record Input(
@@ -93,8 +104,12 @@ public final class OrderSelector {
         this.options = options;
         // Near ties would otherwise depend on the rounding errors of the cluster's chunks.
         ChunkedSeries rows = ReferenceSeries.of(input.rows);
-        RegressionSeries regression = input.regression;
-        series = regression == null ? rows : computeErrors(regression, rows, fillOrder);
+        RegressionSeries regression = input.regression == null ? null : input.regression.withRows(rows);
+        checkedRegression = isThirdVersion() ? regression : null;
+        series =
+                new ScreenedSeries(regression == null ? rows : computeErrors(regression, fillOrder), options.version());
+        calendarPeriods = Periods.listCalendarPeriods(
+                isThirdVersion() ? input.plan.getCalendar() : input.plan.grid(), rows.getRowCount());
         // A seasonal difference would remove the Fourier terms.
         allowsSeasonalDifferences =
                 regression == null || regression.spec().fourier().seasons().isEmpty();
@@ -106,60 +121,114 @@ public final class OrderSelector {
 
     /** Returns from 1 to {@link #MAX_ORDER_COUNT} orders. */
     public static Choice chooseOrders(Source source, FitOptions options) {
-        Choice first = source.callWithSeries(PLAIN_ORDER, input -> {
+        AtomicBoolean hasUntestedPeriods = new AtomicBoolean();
+        Choice choice = source.callWithSeries(PLAIN_ORDER, input -> {
             if (input.rows.getRowCount() < MIN_ROW_COUNT) {
                 return new Choice(List.of(), List.of(PLAIN_ORDER), false);
             }
             OrderSelector selector = new OrderSelector(input, PLAIN_ORDER, options);
-            List<Integer> periods = selector.choosePeriods(input.plan.grid());
-            return periods.isEmpty() || input.plan.statistics().missingCount() == 0
-                    ? selector.chooseOrders(periods)
-                    : new Choice(periods, List.of(), false);
+            // A gap that ends a segment of a plain order can be short for a long season.
+            hasUntestedPeriods.set(selector.series.hasLongGaps()
+                    && GapRule.of(createTemplate(0, selector.calendarPeriods, NO_PERIOD))
+                                    .maxShortLength()
+                            > GapRule.of(PLAIN_ORDER).maxShortLength());
+            return hasUntestedPeriods.get()
+                    ? new Choice(selector.calendarPeriods, List.of(), false)
+                    : selector.choosePeriodsAndOrders(List.of(), input.plan);
         });
-        Order fillOrder = createTemplate(0, first.periods, NO_PERIOD);
-        return first.orders.isEmpty()
-                ? source.callWithSeries(
-                        fillOrder, input -> new OrderSelector(input, fillOrder, options).chooseOrders(first.periods))
-                : first;
+        if (hasUntestedPeriods.get()) {
+            List<Integer> fillPeriods = choice.periods;
+            choice = callWithSelector(
+                    source,
+                    options,
+                    fillPeriods,
+                    (selector, plan) -> selector.choosePeriodsAndOrders(fillPeriods, plan));
+        }
+        List<Integer> periods = choice.periods;
+        return choice.orders.isEmpty()
+                ? callWithSelector(source, options, periods, (selector, _) -> selector.chooseOrders(periods))
+                : choice;
+    }
+
+    private static Choice callWithSelector(
+            Source source,
+            FitOptions options,
+            List<Integer> fillPeriods,
+            BiFunction<OrderSelector, SeriesPlan, Choice> action) {
+        Order fillOrder = createTemplate(0, fillPeriods, NO_PERIOD);
+        return source.callWithSeries(
+                fillOrder, input -> action.apply(new OrderSelector(input, fillOrder, options), input.plan));
+    }
+
+    /** Returns no orders if the gaps, which follow {@code fillPeriods}, must be filled again for the chosen periods. */
+    private Choice choosePeriodsAndOrders(List<Integer> fillPeriods, SeriesPlan plan) {
+        List<Integer> periods = choosePeriods();
+        return periods.equals(fillPeriods) || plan.statistics().missingCount() == 0
+                ? chooseOrders(periods)
+                : new Choice(periods, List.of(), false);
     }
 
     /** Returns the errors of least squares on the undifferenced rows, so that all differencings are compared on one series. */
-    private static ChunkedSeries computeErrors(RegressionSeries regression, ChunkedSeries rows, Order fillOrder) {
+    private ChunkedSeries computeErrors(RegressionSeries regression, Order fillOrder) {
         Arguments.checkRowCount(
                 "a regression",
-                rows.getRowCount() - rows.getFilledRowCount(),
+                regression.rows().getRowCount() - regression.rows().getFilledRowCount(),
                 regression.spec().listTermNames().size() + 2L);
         regression.checkReadings(Long.MAX_VALUE);
-        RegressionSeries reference = regression.withRows(rows);
-        return reference.getErrors(
-                LeastSquares.estimate(reference, ModelSpec.ofMean(PLAIN_ORDER)).coefficients(), fillOrder);
+        // Regressors that add up to a constant need include_mean => false.
+        ModelSpec model = canEstimate(PLAIN_ORDER, true) ? ModelSpec.ofMean(PLAIN_ORDER) : options.getSpec(PLAIN_ORDER);
+        return regression.getErrors(LeastSquares.estimate(regression, model).coefficients(), fillOrder);
     }
 
-    /** Prefers the periods of the calendar. Only a series that shows none of them gets those of its autocorrelations. */
-    private List<Integer> choosePeriods(TimeGrid grid) {
+    /** Returns whether the regressors stay independent after the differences of {@code order}. Takes a pass for each differencing. */
+    private boolean canEstimate(Order order, boolean hasMean) {
+        Order differences = new Order(order.factors().stream()
+                .filter(factor -> factor.period() == 1 || factor.d() > 0)
+                .toList());
+        ModelSpec model =
+                LeastSquares.removeArmaTerms(hasMean ? ModelSpec.ofMean(differences) : ModelSpec.of(differences));
+        RegressionSeries regression = checkedRegression;
+        return regression == null
+                || isEstimableByModel.computeIfAbsent(model, _ -> LeastSquares.canEstimate(regression, model));
+    }
+
+    /** Prefers the periods of the calendar. Only a series that shows none of them gets those of its autocorrelations, unless it is short. */
+    private List<Integer> choosePeriods() {
         List<Integer> periods = new ArrayList<>();
-        List<Integer> calendarPeriods = Periods.listCalendarPeriods(grid, series.getRowCount());
-        for (int period : calendarPeriods) {
+        List<Integer> coveredPeriods = calendarPeriods.stream()
+                .filter(period -> period <= series.getSegmentLength() / Periods.MIN_SEASON_COUNT)
+                .toList();
+        for (int period : coveredPeriods) {
             if (hasGain(periods, period, MAX_COMPETING_COEFFICIENT_COUNT, MIN_PERIOD_GAIN)) {
                 periods.add(period);
             }
         }
-        List<Integer> shownPeriods = periods.isEmpty() ? detectPeriods() : periods;
-        return shownPeriods.isEmpty() && isShort() ? calendarPeriods : shownPeriods;
+        boolean keepsCalendar = isThirdVersion() && isShort() && !coveredPeriods.isEmpty();
+        List<Integer> shownPeriods = periods.isEmpty() && !keepsCalendar ? detectPeriods() : periods;
+        return shownPeriods.isEmpty() && isShort() ? coveredPeriods : shownPeriods;
     }
 
     private List<Integer> detectPeriods() {
         List<Integer> periods = new ArrayList<>();
-        double rowCount = (double) series.getRowCount();
-        // The best of many periods gains the second term by chance.
-        double minGain = MIN_PERIOD_GAIN + 2 * StrictMath.log(rowCount) / rowCount;
         for (int count = 0; count < MAX_PERIOD_COUNT && periods.size() == count; count++) {
-
             Periods.detectPeriod(series, count == 0 ? 1 : periods.getLast())
-                    .filter(period -> hasGain(periods, period, MAX_PLAIN_COEFFICIENT_COUNT, minGain))
+                    .filter(period -> hasGain(periods, period, MAX_PLAIN_COEFFICIENT_COUNT, computeMinGain(1)))
+                    .filter(period -> !isThirdVersion() || exceedsGainOfSpikes(periods, period))
                     .ifPresent(periods::add);
         }
         return periods;
+    }
+
+    /** Spikes correlate at their distances far more than normal errors do. A large plain factor is no part of this test, since it can imitate a true season. */
+    private boolean exceedsGainOfSpikes(List<Integer> periods, int period) {
+        double varianceInflation = series.computeVarianceInflation(Periods.countDifferences(series), period);
+        return hasGain(periods, period, MAX_COMPETING_COEFFICIENT_COUNT, computeMinGain(varianceInflation));
+    }
+
+    private double computeMinGain(double varianceInflation) {
+        double rowCount = (double) series.getRowCount();
+        // The best of many periods gains the second term by chance.
+        return MIN_PERIOD_GAIN + varianceInflation * 2 * StrictMath.log(rowCount) / rowCount;
     }
 
     /** A series without a season needs only the first level of its summary. */
@@ -191,31 +260,79 @@ public final class OrderSelector {
 
     private Choice chooseOrders(List<Integer> periods) {
         List<Integer> differencedPeriods = allowsSeasonalDifferences ? periods : List.of();
-        List<Candidate> candidates = new ArrayList<>();
         if (isShort()) {
-            double[] values = series.readValues(0, (int) series.getRowCount());
-            int period = DifferencingTests.findDifferencedPeriod(values, differencedPeriods)
-                    .orElse(NO_PERIOD);
-            boolean isStationary = DifferencingTests.isStationary(
-                    Differencing.of(createTemplate(0, periods, period)).apply(values));
-            candidates.addAll(screenDifferences(periods, period, isStationary ? 0 : 1, isStationary ? 0 : 2));
-        } else {
-            for (int period : Iterables.concat(List.of(NO_PERIOD), differencedPeriods)) {
-                candidates.addAll(screenDifferences(periods, period, 0, 2));
+            Choice tested = selectOrders(periods, screenTestedDifferences(periods, differencedPeriods));
+            if (!tested.orders.isEmpty() || !isThirdVersion()) {
+                return addPlainOrderIfEmpty(tested);
+            }
+            // The tests have chosen differences that are constant, or that remove a regressor.
+            for (int period : Iterables.concat(List.of(NO_PERIOD), periods)) {
+                if (series.hasConstantDifferences(
+                        Differencing.of(createTemplate(period == NO_PERIOD ? 2 : 1, periods, period)))) {
+                    return addPlainOrderIfEmpty(chooseRecurrences(period == NO_PERIOD ? List.of() : List.of(period)));
+                }
             }
         }
-        candidates.sort(Comparator.comparing(Candidate::hasUnitRoot).thenComparingDouble(Candidate::score));
+        List<Candidate> candidates = new ArrayList<>();
+        for (int period : Iterables.concat(List.of(NO_PERIOD), differencedPeriods)) {
+            candidates.addAll(screenDifferences(periods, period, 0, 2));
+        }
+        return addPlainOrderIfEmpty(selectOrders(periods, candidates));
+    }
+
+    /**
+     * Returns orders for a series without noise, in which AR factors stand for the differences that make it constant. No row would determine an MA
+     * term or a second seasonal lag, whose fits take hundreds of iterations.
+     */
+    private Choice chooseRecurrences(List<Integer> periods) {
+        return selectOrders(
+                periods,
+                screenDifferences(periods, NO_PERIOD, 0, 2).stream()
+                        .filter(candidate -> candidate.order().factors().stream()
+                                .allMatch(factor -> factor.q() == 0 && (factor.period() == 1 || factor.p() == 1)))
+                        .toList());
+    }
+
+    private static Choice addPlainOrderIfEmpty(Choice choice) {
+        return choice.orders.isEmpty() ? new Choice(choice.periods, List.of(PLAIN_ORDER), false) : choice;
+    }
+
+    private List<Candidate> screenTestedDifferences(List<Integer> periods, List<Integer> differencedPeriods) {
+        double[] firstDifferences =
+                series.readDifferences(Differencing.of(Order.of(0, 1, 0)), periods.isEmpty() ? 0 : periods.getLast());
+        int period = DifferencingTests.findDifferencedPeriod(
+                        firstDifferences,
+                        differencedPeriods.stream()
+                                .filter(candidate -> canEstimate(createTemplate(0, periods, candidate), false))
+                                .toList())
+                .orElse(NO_PERIOD);
+        boolean isStationary = DifferencingTests.isStationary(
+                series.readDifferences(Differencing.of(createTemplate(0, periods, period)), 0));
+        return screenDifferences(periods, period, isStationary ? 0 : 1, isStationary ? 0 : 2);
+    }
+
+    /** Returns the best of {@code candidates} that can be fitted, which may be none. Only those that it needs are checked. */
+    private Choice selectOrders(List<Integer> periods, List<Candidate> candidates) {
+        List<Candidate> sorted = candidates.stream()
+                .sorted(Comparator.comparing(Candidate::hasUnitRoot).thenComparingDouble(Candidate::score))
+                .toList();
+        Predicate<Candidate> isEstimable = candidate -> canEstimate(candidate.order(), candidate.hasMean());
         // The orders of a search share include_mean.
         Predicate<Candidate> isDrifting = candidate -> options.includeMean() == null
                 && candidate.hasMean()
                 && candidate.order().getDifferencingLag() > 0;
-        boolean hasDrift = !candidates.isEmpty() && isDrifting.test(candidates.getFirst());
-        List<Order> orders = candidates.stream()
+        boolean hasDrift = sorted.stream()
+                .filter(isEstimable)
+                .findFirst()
+                .filter(isDrifting)
+                .isPresent();
+        List<Order> orders = sorted.stream()
                 .filter(candidate -> isDrifting.test(candidate) == hasDrift)
+                .filter(isEstimable)
                 .map(Candidate::order)
                 .limit(MAX_ORDER_COUNT)
                 .toList();
-        return new Choice(periods, orders.isEmpty() ? List.of(PLAIN_ORDER) : orders, hasDrift);
+        return new Choice(periods, orders, hasDrift);
     }
 
     /** An order has at most two differences, and may have a drift with one. Stops at the first difference that does not lower the score. */
@@ -247,6 +364,10 @@ public final class OrderSelector {
                 chooseLevel(COMPARED_SEASON_COUNT * template.factors().getLast().period());
         return new OrderScreen(series, fitOptions, template, MAX_PLAIN_COEFFICIENT_COUNT, stepCount, lagCount)
                 .listCandidates();
+    }
+
+    private boolean isThirdVersion() {
+        return options.version().isAtLeast(EstimatorVersion.THIRD);
     }
 
     private boolean isShort() {

@@ -2,8 +2,6 @@ package io.arimadb.model.selection;
 
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.model.series.ChunkedSeries;
-import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +13,7 @@ import java.util.stream.LongStream;
 /** Proposes the periods of seasonal factors. */
 final class Periods {
     /** A period needs this many seasons of rows. */
-    private static final int MIN_SEASON_COUNT = 3;
+    static final int MIN_SEASON_COUNT = 3;
 
     /** First differences with a larger autocorrelation at lag 1 are differenced again. */
     private static final double MAX_CORRELATION = 0.95;
@@ -49,19 +47,19 @@ final class Periods {
 
     /**
      * Returns the multiple of {@code basePeriod} whose own multiples have the most significant sum of autocovariances, in the differences. */
-    static Optional<Integer> detectPeriod(ChunkedSeries series, int basePeriod) {
-        if (series.getRowCount() <= 2L * MIN_SEASON_COUNT * basePeriod) {
+    static Optional<Integer> detectPeriod(ScreenedSeries series, int basePeriod) {
+        if (series.getSegmentLength() <= 2L * MIN_SEASON_COUNT * basePeriod) {
             return Optional.empty();
         }
-        SeriesSummary differences = summarizeDifferences(series, countDifferences(series));
-        int maxLag = (int) Math.min(SeriesSummary.LEVELS.getFirst() - 1, differences.getRowCount() / 2);
-        double[] autocovariances = differences.getAutocovariances(maxLag);
+        int d = countDifferences(series);
+        long length = series.getSegmentLength() - d;
+        int maxLag = (int) Math.min(SeriesSummary.LEVELS.getFirst() - 1, length / 2);
+        double[] autocovariances = series.computeAutocovariances(d, maxLag);
         // The multiples of a longer period also have the shorter one's autocovariance.
         double baseline = basePeriod == 1
                 ? 0
                 : selectMultiples(autocovariances, basePeriod).average().orElse(0);
-        return IntStream.rangeClosed(
-                        2, (int) Math.min(maxLag, differences.getRowCount() / MIN_SEASON_COUNT) / basePeriod)
+        return IntStream.rangeClosed(2, (int) Math.min(maxLag, length / MIN_SEASON_COUNT) / basePeriod)
                 .mapToObj(multiple -> multiple * basePeriod)
                 .max(Comparator.comparingDouble(period -> selectMultiples(autocovariances, period)
                                 .map(value -> value - baseline)
@@ -70,16 +68,12 @@ final class Periods {
     }
 
     /** Returns the number of differences on which periods are tested. A remaining unit root would look like a season of any period. */
-    static int countDifferences(ChunkedSeries series) {
-        double[] autocovariances = summarizeDifferences(series, 1).getAutocovariances(1);
+    static int countDifferences(ScreenedSeries series) {
+        double[] autocovariances = series.computeAutocovariances(1, 1);
         return autocovariances[1] > MAX_CORRELATION * autocovariances[0] ? 2 : 1;
     }
 
-    private static SeriesSummary summarizeDifferences(ChunkedSeries series, int d) {
-        return SeriesSummary.of(series, Differencing.of(Order.of(0, d, 0)), SeriesSummary.LEVELS.getFirst());
-    }
-
-    private static DoubleStream selectMultiples(double[] autocovariances, int period) {
+    static DoubleStream selectMultiples(double[] autocovariances, int period) {
         return IntStream.iterate(period, lag -> lag < autocovariances.length, lag -> lag + period)
                 .mapToDouble(lag -> autocovariances[lag]);
     }

@@ -25,6 +25,9 @@ record Spectrum(double[] values) {
     /** The share of a summary's first and last rows that is tapered. The products of as many of its last lags are then unknown. */
     private static final double TAPERED_EDGE_SHARE = 0.125;
 
+    /** What two tapers take from a sum of squares, for each row of one. The mean square of a cosine taper is 3/8. */
+    private static final double TAPER_LOSS = 1.25;
+
     /** By length. A transform of a power of 2 only reads its tables, so threads can share it. */
     private static final LoadingCache<Integer, DoubleFFT_1D> TRANSFORMS =
             Caffeine.newBuilder().softValues().executor(Runnable::run).build(length -> new DoubleFFT_1D(length));
@@ -48,7 +51,7 @@ record Spectrum(double[] values) {
         int taperLength = (int) (head.length * (summary.isWhole() ? TAPERED_SHARE : TAPERED_EDGE_SHARE));
         double[] products;
         if (summary.isWhole()) {
-            products = computeProducts(taperStart(LagSequences.reverse(taperStart(head, taperLength)), taperLength));
+            products = computeProducts(taperEnds(head));
         } else {
             products = MathArrays.scale(rowCount, summary.getAutocovariances(head.length - taperLength - 1));
             double[] tail = Arrays.stream(summary.getReversedTail())
@@ -59,12 +62,33 @@ record Spectrum(double[] values) {
                 LagSequences.addShifted(computeProducts(edge), 0, -1, products);
             }
         }
-        // The mean square of a cosine taper is 3/8.
-        double weight = rowCount - 1.25 * taperLength;
+        double weight = rowCount - TAPER_LOSS * taperLength;
         for (int lag = 0; lag < products.length; lag++) {
             products[lag] = products[lag] / weight + (hasMean ? 0 : mean * mean * (1 - lag / rowCount));
         }
         return ofAutocovariances(products, summary.isWhole() ? lagCount : Math.min(lagCount, products.length - 1));
+    }
+
+    /**
+     * Returns the spectrum of segments from their {@code autocovariances}, which end with the longest one unless they exceed {@code lagCount}.
+     *
+     * @param mean what the model leaves of their mean
+     */
+    static Spectrum ofSegments(double[] autocovariances, double mean, int lagCount) {
+        double[] products = new double[autocovariances.length];
+        Arrays.setAll(products, lag -> autocovariances[lag] + mean * mean * (1 - (double) lag / products.length));
+        return ofAutocovariances(products, lagCount);
+    }
+
+    /** Returns a whole series or segment with tapered ends, in reverse. */
+    static double[] taperEnds(double[] sequence) {
+        int taperLength = (int) (sequence.length * TAPERED_SHARE);
+        return taperStart(LagSequences.reverse(taperStart(sequence, taperLength)), taperLength);
+    }
+
+    /** Returns the sum of the squared weights that {@link #taperEnds} gives to {@code length} rows. */
+    static double computeTaperedLength(int length) {
+        return length - TAPER_LOSS * (int) (length * TAPERED_SHARE);
     }
 
     /** Returns the spectrum of the rows that are {@code period} apart, from at most {@code maxLagCount} of their lags. */
@@ -119,7 +143,7 @@ record Spectrum(double[] values) {
     }
 
     /** Returns the lagged products of all lags. */
-    private static double[] computeProducts(double[] sequence) {
+    static double[] computeProducts(double[] sequence) {
         int halfLength = IntMath.ceilingPowerOfTwo(Math.max(2, sequence.length));
         double[] transform = Arrays.copyOf(sequence, 2 * halfLength);
         TRANSFORMS.get(transform.length).realForward(transform);

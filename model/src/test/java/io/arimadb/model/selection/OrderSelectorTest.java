@@ -20,7 +20,9 @@ import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.summary.SeriesChecks;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,6 +156,69 @@ class OrderSelectorTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {480, 1500, 20_000})
+    void chanceDistancesOfSpikesAreNoPeriod(int rowCount) {
+        for (int seed = 0; seed < 8; seed++) {
+            Random random = new Random(seed);
+            double[] values = TestSeries.simulateArma(rowCount, seed, List.of(), List.of());
+            random.ints(2 + seed, 100, 400).forEach(row -> values[rowCount / 2 - 240 + row] += 300);
+
+            assertThat(chooseOrders(values).periods()).as("seed %d", seed).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {480, 5000})
+    void regularSpikesAreAPeriod(int rowCount) {
+        double[] noise = TestSeries.simulateArma(rowCount, 10, List.of(), List.of());
+        double[] values = IntStream.range(0, rowCount)
+                .mapToDouble(row -> noise[row] + (row % 48 == 20 ? 30 : 0))
+                .toArray();
+
+        assertThat(chooseOrders(values).periods()).containsExactly(48);
+    }
+
+    /** The segments start alike and differ in level, as the series of a pool do. */
+    @ParameterizedTest
+    @CsvSource({"6, 140, 0", "6, 140, 7", "30, 100, 0", "30, 100, 12", "8, 1000, 48", "3, 30000, 24"})
+    void longGapsGiveNoPeriod(int segmentCount, int segmentLength, int period) {
+        int rowCount = segmentCount * segmentLength;
+        double[] values = TestSeries.simulateArma(rowCount, 11, List.of(0.5), List.of());
+        long[] keys = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            int step = row % segmentLength;
+            keys[row] = 100_003L * (row / segmentLength) + step;
+            values[row] += 50 * (row / segmentLength % 2) + (period > 0 && step % period > period / 2 ? 4 : 0);
+        }
+
+        OrderSelector.Choice choice = createSearch(
+                        new Readings(keys, values, rowCount), SeriesColumns.INTEGER_KEYS, FitOptions.DEFAULT)
+                .chooseOrders();
+
+        assertThat(choice.periods()).isEqualTo(period == 0 ? List.of() : List.of(period));
+        assertThat(choice.orders()).hasSize(OrderSelector.MAX_ORDER_COUNT);
+    }
+
+    /** For a plain order, the gaps end segments of two days. */
+    @Test
+    void gapsThatAreShortForTheDayKeepItsPeriod() {
+        long[] steps =
+                LongStream.range(0, 288 * 30).filter(step -> step % 900 < 600).toArray();
+        double[] values = TestSeries.simulateAr1(steps.length, 12);
+        Arrays.setAll(values, row -> values[row] + 3 * (steps[row] % 288 % 100 / 50));
+        Readings readings = new Readings(
+                Arrays.stream(steps).map(step -> step * 300_000_000).toArray(), values, steps.length);
+
+        assertThat(createSearch(
+                                readings,
+                                new SeriesColumns(SeriesColumns.KeyType.TIMESTAMP, Long::toString, List.of()),
+                                FitOptions.DEFAULT)
+                        .chooseOrders()
+                        .periods())
+                .startsWith(288);
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             FIXED    | 1800 | 86400 | 10000 | [48, 336]
             FIXED    | 1800 | 86400 | 1000  | [48]
@@ -187,9 +252,13 @@ class OrderSelectorTest {
     }
 
     private static ShortSearch createSearch(double[] values, FitOptions options) {
+        return createSearch(createReadings(values), SeriesColumns.INTEGER_KEYS, options);
+    }
+
+    private static ShortSearch createSearch(Readings readings, SeriesColumns columns, FitOptions options) {
         return new ShortSearch(
-                createReadings(values),
-                SeriesColumns.INTEGER_KEYS,
+                readings,
+                columns,
                 new SearchSpec(List.of(OrderSelector.PLAIN_ORDER), List.of(ROW_OPTIONS), options, null, true),
                 SearchResources.UNLIMITED);
     }
