@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fragment;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.fragment.UnreadableSpoolException;
@@ -12,7 +14,7 @@ import java.util.function.IntConsumer;
  * lost can be discarded, and the task then gives the same bytes again. Not thread-safe.
  */
 final class Fragment {
-    /** Each round follows the failure of another worker, or of the same one again. */
+    /** For each worker. Others that have lost their outputs are recovered in the same round, and do not count. */
     private static final int MAX_RECOVERY_COUNT = 8;
 
     /** Lets a reader reconnect to a restarted worker. */
@@ -45,11 +47,13 @@ final class Fragment {
 
     /** Repeats {@code action} after passing the worker of its {@link UnreadableSpoolException} to {@code recovery}. */
     static void runWithRecovery(IntConsumer recovery, Runnable action) {
-        for (int recoveryCount = 0; ; recoveryCount++) {
+        Multiset<Integer> recoveredIds = HashMultiset.create();
+        while (true) {
             try {
                 action.run();
                 return;
             } catch (UnreadableSpoolException e) {
+                int recoveryCount = recoveredIds.add(e.getWorkerId(), 1);
                 if (recoveryCount == MAX_RECOVERY_COUNT) {
                     throw new ArimadbException(e.getCode(), e.getMessage(), e);
                 }

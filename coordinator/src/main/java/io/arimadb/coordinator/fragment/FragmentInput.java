@@ -14,7 +14,7 @@ interface FragmentInput {
 
     void describeInput(int taskIndex, FragmentTask.Builder task);
 
-    /** Computes again the part of the input that {@code workerId} did not deliver. */
+    /** Computes again the part of the input that {@code workerId} did not deliver, and every other part that is lost. */
     default void recoverOutputs(int workerId) {}
 
     /** Returns the error for a client, once the retries of {@code failure} have timed out. */

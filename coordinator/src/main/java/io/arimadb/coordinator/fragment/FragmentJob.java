@@ -1,11 +1,13 @@
 package io.arimadb.coordinator.fragment;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.membership.WorkerLosses;
 import io.arimadb.rpc.fragment.UnreadableSpoolException;
 import io.arimadb.rpc.proto.FragmentTask;
 import io.arimadb.rpc.proto.FragmentTaskResult;
@@ -30,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of a fragment that have no result. A worker gets its next task when one ends, so a fast worker does more. */
 final class FragmentJob implements Job {
-    /** {@code DISK_FULL} is retried too, since another replica may have space. */
+    /** {@code DISK_FULL} is retried too, since another replica may have space. A lost input needs other tasks first. */
     static final RetryPolicy RETRY_POLICY =
-            RetryPolicy.withBackoff(ArimadbException::isRetryable, Duration.ofSeconds(10));
+            RetryPolicy.withBackoff(failure -> failure.isRetryable() && !(failure instanceof UnreadableSpoolException), Duration.ofSeconds(10));
 
     /** An attempt is a straggler after this, plus a multiple of the longest successful one. */
     private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(2);
@@ -50,8 +52,11 @@ final class FragmentJob implements Job {
     /** The tasks that each worker is running. */
     private final SetMultimap<Integer, Integer> tasksByWorker = HashMultimap.create();
 
-    /** The worker on which each task has last failed. */
-    private final Map<Integer, Integer> failedWorkersByTask = new HashMap<>();
+    /** The workers on which each task has failed, in the order of their last failures. */
+    private final SetMultimap<Integer, Integer> failedWorkersByTask = LinkedHashMultimap.create();
+
+    /** Only for the tasks that have failed. */
+    private final Map<Integer, WorkerLosses> lossesByTask = new HashMap<>();
 
     /** The workers on which an attempt has used half of its hedge delay, since they last finished one. */
     private final Set<Integer> slowWorkerIds = new HashSet<>();
@@ -102,9 +107,16 @@ final class FragmentJob implements Job {
         liveIds.stream().filter(hasCapacity.negate()).forEach(busyIds::set);
         int openWorkerCount = liveIds.size() - busyIds.cardinality();
         List<TaskAttempt> attempts = new ArrayList<>();
+        ArimadbException obstacle = null;
         for (int index = 0; index < taskIndexes.size() && openWorkerCount > 0; index++) {
             int taskIndex = taskIndexes.get(index);
             if (areAllBusy(lastCandidates[taskIndex], busyIds)) {
+                continue;
+            }
+            try {
+                Optional.ofNullable(lossesByTask.get(taskIndex)).ifPresent(WorkerLosses::checkSpareWorker);
+            } catch (ArimadbException e) {
+                obstacle = e;
                 continue;
             }
             Optional<List<Integer>> holderIds = input.findCandidates(taskIndex);
@@ -113,7 +125,7 @@ final class FragmentJob implements Job {
                     .filter(id -> capacitiesByWorker.containsKey(id) && !tasksByWorker.containsEntry(id, taskIndex))
                     .toList();
             Optional<Integer> workerId = removeIfOthersRemain(
-                            removeIfOthersRemain(candidates, id -> id.equals(failedWorkersByTask.get(taskIndex))),
+                            removeFailedWorkers(candidates, taskIndex),
                             suspectIds::contains)
                     .stream()
                     .filter(hasCapacity)
@@ -131,7 +143,7 @@ final class FragmentJob implements Job {
         }
         if (attempts.isEmpty() && tasksByWorker.keySet().stream().noneMatch(capacitiesByWorker::containsKey)) {
             state.postponeAssignment(
-                    new ArimadbException(ErrorCode.UNAVAILABLE, "no live worker can run a part of the statement"));
+                    obstacle != null ? obstacle : new ArimadbException(ErrorCode.UNAVAILABLE, "no live worker can run a part of the statement"));
         }
         return attempts;
     }
@@ -148,6 +160,14 @@ final class FragmentJob implements Job {
         return workerIds.length > 0;
     }
 
+    /** If the task has failed on all {@code candidates}, returns the one whose failure is the oldest, so that they take turns. */
+    private List<Integer> removeFailedWorkers(List<Integer> candidates, int taskIndex) {
+        Set<Integer> failedIds = failedWorkersByTask.get(taskIndex);
+        return failedIds.containsAll(candidates)
+                ? failedIds.stream().filter(candidates::contains).limit(1).toList()
+                : removeIfOthersRemain(candidates, failedIds::contains);
+    }
+
     private static List<Integer> removeIfOthersRemain(List<Integer> workerIds, Predicate<Integer> predicate) {
         List<Integer> others = workerIds.stream().filter(predicate.negate()).toList();
         return others.isEmpty() ? workerIds : others;
@@ -156,6 +176,7 @@ final class FragmentJob implements Job {
     private final class TaskAttempt implements Attempt<FragmentTaskResult> {
         private final int workerId;
         private final int taskIndex;
+        private volatile boolean wasProbed;
 
         TaskAttempt(int workerId, int taskIndex) {
             this.workerId = workerId;
@@ -176,7 +197,13 @@ final class FragmentJob implements Job {
         public ListenableFuture<FragmentTaskResult> startCall() {
             FragmentTask.Builder task = template.toBuilder();
             input.describeInput(taskIndex, task);
+            WorkerLosses losses = lossesByTask.get(taskIndex);
+            boolean needsProbe = losses != null && losses.needsProbe();
             return statement.getScheduler().startBlockingCall(() -> {
+                if (needsProbe) {
+                    statement.probeWorker(workerId);
+                    wasProbed = true;
+                }
                 output.describeOutput(taskIndex, task);
                 return statement.runTask(workerId, task.build());
             });
@@ -207,7 +234,13 @@ final class FragmentJob implements Job {
         public void acceptFailure(ArimadbException failure) {
             tasksByWorker.remove(workerId, taskIndex);
             slowWorkerIds.remove(workerId);
-            failedWorkersByTask.put(taskIndex, workerId);
+            if (!isDone(taskIndex)) {
+                failedWorkersByTask.remove(taskIndex, workerId);
+                failedWorkersByTask.put(taskIndex, workerId);
+                lossesByTask
+                        .computeIfAbsent(taskIndex, _ -> new WorkerLosses(statement.getMembership()))
+                        .recordFailure(workerId, wasProbed, failure);
+            }
         }
 
         @Override

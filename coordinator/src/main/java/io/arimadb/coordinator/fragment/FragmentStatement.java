@@ -4,23 +4,36 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.Memo;
+import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.BlockClient;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.fragment.SpoolReader;
+import io.arimadb.rpc.fragment.UnreadableSpoolException;
 import io.arimadb.rpc.proto.BroadcastMessage;
 import io.arimadb.rpc.proto.FragmentServiceGrpc;
 import io.arimadb.rpc.proto.FragmentTask;
 import io.arimadb.rpc.proto.FragmentTaskResult;
+import io.arimadb.rpc.proto.ReadSpoolRequest;
 import io.arimadb.rpc.proto.ReleaseFragmentDataRequest;
 import io.arimadb.rpc.proto.SpoolOutput;
+import io.arimadb.rpc.scheduler.NoResponseException;
 import io.arimadb.rpc.scheduler.Scheduler;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 
 /** What one execution of a pipeline keeps on the workers: its broadcasts and spools. Thread-safe. */
@@ -29,6 +42,8 @@ final class FragmentStatement implements AutoCloseable {
     private static final Duration TASK_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(250);
 
     private final BlockClient client;
     private final List<BroadcastMessage> broadcasts;
@@ -48,8 +63,12 @@ final class FragmentStatement implements AutoCloseable {
         broadcasts.forEach(broadcast -> dataIds.add(broadcast.getId()));
     }
 
-    WorkerDirectory getWorkers() {
+    private WorkerDirectory getWorkers() {
         return client.directory();
+    }
+
+    Membership getMembership() {
+        return client.membership();
     }
 
     Scheduler getScheduler() {
@@ -89,7 +108,74 @@ final class FragmentStatement implements AutoCloseable {
                 .build();
     }
 
+    /** Throws {@link UnreadableSpoolException} as soon as a worker that holds a part of the task's input counts as down. */
     FragmentTaskResult runTask(int workerId, FragmentTask task) {
+        return task.hasExchangeInput()
+                ? callWhileLive(
+                        Set.copyOf(task.getExchangeInput().getPartitions().getWorkerIdsList()),
+                        () -> sendTask(workerId, task))
+                : sendTask(workerId, task);
+    }
+
+    /** Throws {@link UnreadableSpoolException} as soon as the worker counts as down. */
+    ByteBuffer readSpool(int workerId, ReadSpoolRequest request) {
+        return callWhileLive(Set.of(workerId), () -> SpoolReader.readRemoteSpool(getWorkers(), workerId, request));
+    }
+
+    /** Sends all probes at once, and returns the workers that fail theirs. */
+    Set<Integer> findLostSpools(Map<Integer, ReadSpoolRequest> probesByWorker) {
+        return getScheduler()
+                .mapConcurrently(
+                        probesByWorker.entrySet(),
+                        probe -> Optional.of(probe.getKey()).filter(id -> !passesProbe(id, probe.getValue())))
+                .stream()
+                .flatMap(Optional::stream)
+                .collect(Collectors.toSet());
+    }
+
+    /** Throws unless the worker answers. */
+    void probeWorker(int workerId) {
+        sendRelease(workerId, ReleaseFragmentDataRequest.getDefaultInstance());
+    }
+
+    private boolean passesProbe(int workerId, ReadSpoolRequest probe) {
+        try {
+            var _ = RpcCalls.call(() -> readSpool(workerId, probe));
+            return true;
+        } catch (ArimadbException e) {
+            if (!e.isRetryable()) {
+                throw e;
+            }
+            if (e instanceof NoResponseException) {
+                getScheduler().getHealth().recordFailure(workerId);
+            }
+            return false;
+        }
+    }
+
+    /** A read from a worker that is paused or cut off would end only at its timeout. */
+    private <T> T callWhileLive(Set<Integer> holderIds, Callable<T> call) {
+        checkLive(holderIds);
+        ListenableFuture<T> result = getScheduler().startBlockingCall(call);
+        try {
+            while (!Blocking.waitUntilDone(result, LIVENESS_INTERVAL)) {
+                checkLive(holderIds);
+            }
+            return Blocking.await(result);
+        } finally {
+            result.cancel(true);
+        }
+    }
+
+    private void checkLive(Set<Integer> holderIds) {
+        for (int holderId : holderIds) {
+            if (!isLive(holderId)) {
+                throw new UnreadableSpoolException(holderId, null);
+            }
+        }
+    }
+
+    private FragmentTaskResult sendTask(int workerId, FragmentTask task) {
         usedWorkerIds.add(workerId);
         var stub = FragmentServiceGrpc.newBlockingStub(getWorkers().getChannel(workerId))
                 .withDeadlineAfter(TASK_TIMEOUT);
@@ -120,12 +206,14 @@ final class FragmentStatement implements AutoCloseable {
         ids.forEach(dataIds::remove);
         var request = ReleaseFragmentDataRequest.newBuilder().addAllIds(ids).build();
         for (int workerId : ids.isEmpty() ? Set.<Integer>of() : usedWorkerIds) {
-            var _ = getScheduler()
-                    .startBlockingCall(() -> FragmentServiceGrpc.newBlockingStub(
-                                    getWorkers().getChannel(workerId))
-                            .withDeadlineAfter(RELEASE_TIMEOUT)
-                            .releaseFragmentData(request));
+            var _ = getScheduler().startBlockingCall(Executors.callable(() -> sendRelease(workerId, request)));
         }
+    }
+
+    private void sendRelease(int workerId, ReleaseFragmentDataRequest request) {
+        var _ = FragmentServiceGrpc.newBlockingStub(getWorkers().getChannel(workerId))
+                .withDeadlineAfter(RELEASE_TIMEOUT)
+                .releaseFragmentData(request);
     }
 
     @Override

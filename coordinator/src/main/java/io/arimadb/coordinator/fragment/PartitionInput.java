@@ -2,11 +2,12 @@ package io.arimadb.coordinator.fragment;
 
 import io.arimadb.rpc.proto.ExchangeInput;
 import io.arimadb.rpc.proto.FragmentTask;
-import io.arimadb.rpc.scheduler.WorkerHealth;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The tasks that read an exchange, on any worker. Small partitions are joined and large ones are sliced, so that a task's rows
@@ -24,16 +25,16 @@ final class PartitionInput implements FragmentInput {
 
     private final Fragment producer;
     private final SpooledOutputs outputs;
-    private final WorkerHealth health;
+    private final FragmentStatement statement;
     private final List<Task> tasks = new ArrayList<>();
 
     private record Task(int firstPartition, int endPartition, int sliceIndex, int sliceCount, long heapBytes) {}
 
     /** {@code producer} has run, and has written {@code outputs}. */
-    PartitionInput(Fragment producer, SpooledOutputs outputs, WorkerHealth health) {
+    PartitionInput(Fragment producer, SpooledOutputs outputs, FragmentStatement statement) {
         this.producer = producer;
         this.outputs = outputs;
-        this.health = health;
+        this.statement = statement;
         long[] sizes = outputs.getPartitionHeapBytes();
         long targetBytes = Math.clamp(Arrays.stream(sizes).sum() / MIN_TASK_COUNT, MIN_TASK_BYTES, MAX_TASK_BYTES);
         for (int first = 0, end; first < sizes.length; first = end) {
@@ -77,8 +78,12 @@ final class PartitionInput implements FragmentInput {
 
     @Override
     public void recoverOutputs(int workerId) {
-        health.recordFailure(workerId);
-        outputs.discardOutputs(workerId);
+        Set<Integer> lostIds = new HashSet<>(statement.findLostSpools(outputs.createProbes()));
+        if (lostIds.add(workerId)) {
+            // The worker has its outputs, and still did not deliver them.
+            statement.getScheduler().getHealth().recordFailure(workerId);
+        }
+        outputs.discardOutputs(lostIds);
         producer.runTasks();
     }
 }

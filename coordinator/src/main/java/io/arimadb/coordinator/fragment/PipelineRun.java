@@ -158,7 +158,7 @@ public final class PipelineRun implements AutoCloseable {
                 new SpooledOutputs(statement.createSpool(keyIndexes, partitionCount), input.getTaskCount());
         Fragment fragment = new Fragment(statement, task, input, outputs);
         fragment.runTasks();
-        return new PartitionInput(fragment, outputs, statement.getScheduler().getHealth());
+        return new PartitionInput(fragment, outputs, statement);
     }
 
     /**

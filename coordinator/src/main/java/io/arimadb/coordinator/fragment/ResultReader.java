@@ -87,11 +87,11 @@ public final class ResultReader implements AutoCloseable {
         reservation.resize(Math.min(4 * heapBytes, SpoolReader.MAX_HEAP_BYTES), SqlLimits.MEMORY_TIMEOUT);
         return new Wave(
                 spool.getSpoolId(),
-                new PartitionInput(fragment, outputs, statement.getScheduler().getHealth()),
+                new PartitionInput(fragment, outputs, statement),
                 outputs,
                 new SpoolReader(
                         statement.getScheduler(),
-                        (workerId, request) -> SpoolReader.readRemoteSpool(statement.getWorkers(), workerId, request),
+                        statement::readSpool,
                         outputs.locatePartitions(0, 1)));
     }
 

@@ -2,16 +2,21 @@ package io.arimadb.coordinator.fragment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.FragmentTask;
 import io.arimadb.rpc.proto.FragmentTaskResult;
+import io.arimadb.rpc.proto.ReadSpoolRequest;
 import io.arimadb.rpc.proto.SpoolOutput;
 import io.arimadb.rpc.proto.SpoolPartitions;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The outputs of a fragment's tasks, which stay in the spools of the workers that ran them. */
@@ -70,9 +75,25 @@ final class SpooledOutputs implements FragmentOutput {
         return partitionHeapBytes;
     }
 
-    void discardOutputs(int workerId) {
+    /** Returns for each worker a request for no bytes, which fails unless the worker has all its outputs that have rows. */
+    Map<Integer, ReadSpoolRequest> createProbes() {
+        SpoolPartitions partitions = locatePartitions(0, message.getPartitionCount());
+        Map<Integer, ReadSpoolRequest.Builder> requestsByWorker = new HashMap<>();
+        for (int index = 0; index < partitions.getOutputIdsCount(); index++) {
+            requestsByWorker
+                    .computeIfAbsent(
+                            partitions.getWorkerIds(index),
+                            _ -> ReadSpoolRequest.newBuilder().setSpoolId(message.getSpoolId()))
+                    .addOutputIds(partitions.getOutputIds(index))
+                    .addOffsets(0)
+                    .addByteCounts(0);
+        }
+        return Maps.transformValues(requestsByWorker, ReadSpoolRequest.Builder::build);
+    }
+
+    void discardOutputs(Set<Integer> lostWorkerIds) {
         for (int taskIndex = 0; taskIndex < workerIds.length; taskIndex++) {
-            if (workerIds[taskIndex] == workerId) {
+            if (lostWorkerIds.contains(workerIds[taskIndex])) {
                 presentTasks.clear(taskIndex);
             }
         }
