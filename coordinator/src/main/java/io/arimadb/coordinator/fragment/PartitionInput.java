@@ -52,7 +52,9 @@ final class PartitionInput implements FragmentInput {
 
     /** Returns whether a partition is so large that one key may have more rows than a task can hold. */
     boolean hasLargePartition() {
-        return Arrays.stream(outputs.getPartitionHeapBytes()).anyMatch(size -> size > MAX_SKEW_FACTOR * MAX_TASK_BYTES);
+        long maxBytes = Math.min(MAX_SKEW_FACTOR * MAX_TASK_BYTES, outputs.getMaxInputBytes());
+        return Arrays.stream(outputs.getPartitionHeapBytes()).anyMatch(size -> size > maxBytes)
+                || tasks.stream().anyMatch(task -> task.heapBytes() > maxBytes);
     }
 
     @Override

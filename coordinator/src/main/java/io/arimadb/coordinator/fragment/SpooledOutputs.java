@@ -30,6 +30,7 @@ final class SpooledOutputs implements FragmentOutput {
     private final long[] @Nullable [] partitionBytes;
 
     private final long[] partitionHeapBytes;
+    private long maxInputBytes = Long.MAX_VALUE;
 
     SpooledOutputs(SpoolOutput message, int taskCount) {
         this.message = message;
@@ -61,6 +62,9 @@ final class SpooledOutputs implements FragmentOutput {
                     "workers %d and %d computed different rows for one part of a statement; run the same JDK on all nodes"
                             .formatted(workerIds[taskIndex], workerId));
         }
+        if (result.hasMaxInputBytes()) {
+            maxInputBytes = Math.min(maxInputBytes, result.getMaxInputBytes());
+        }
         workerIds[taskIndex] = workerId;
         outputIds[taskIndex] = result.getOutputId();
         presentTasks.set(taskIndex);
@@ -73,6 +77,11 @@ final class SpooledOutputs implements FragmentOutput {
     /** Returns the estimated heap of the rows of each partition. */
     long[] getPartitionHeapBytes() {
         return partitionHeapBytes;
+    }
+
+    /** Returns the heap of the largest input that a task can hold on each of the workers that gave a result. */
+    long getMaxInputBytes() {
+        return maxInputBytes;
     }
 
     /** Returns for each worker a request for no bytes, which fails unless the worker has all its outputs that have rows. */

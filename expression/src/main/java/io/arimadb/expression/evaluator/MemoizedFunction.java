@@ -21,12 +21,13 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
     /** Holds the half hours of six years. */
     static final int MAX_BYTES = 5 << 20;
 
-    /** The heap of one batch's results is not reserved in advance, and some functions return a million characters. */
+    /** Some functions return a million characters for a row. */
     private static final int MAX_BATCH_CHAR_COUNT = 16 << 20;
 
     private final RowEvaluator.RowFunction function;
     private final ColumnType type;
     private final List<Integer> columnIndexes;
+    private final EvaluatorMemory memory;
     private GroupTable arguments;
     private VectorBuilder results;
     private long resultBytes;
@@ -36,9 +37,16 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
 
     private boolean isBypassed;
 
+    /** The largest heap that {@link #arguments} and the codes in {@link #results} have had. */
+    private long tableBytes;
+
+    /** The heap of the texts in {@link #results}, or else in the last batch. */
+    private long textBytes;
+
     /** @param keepsResults false to evaluate every row, in no memory */
-    MemoizedFunction(BoundExpression expression, ColumnType type, ZoneId timeZone, boolean keepsResults) {
-        this.function = RowEvaluator.compileExpression(expression, timeZone);
+    MemoizedFunction(BoundExpression expression, ColumnType type, ZoneId timeZone, EvaluatorMemory memory, boolean keepsResults) {
+        this.function = RowEvaluator.compileExpression(expression, timeZone, memory);
+        this.memory = memory;
         this.type = type;
         columnIndexes =
                 Expressions.findInputColumns(expression).stream().boxed().toList();
@@ -55,17 +63,34 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
             results = new VectorBuilder(type, 0);
             resultBytes = 0;
             rowCount = 0;
+            releaseTexts();
         }
         if (isBypassed) {
+            releaseTexts();
             VectorBuilder values = new VectorBuilder(type, batch.getRowCount());
             var _ = appendResults(batch, VectorBatch.listRows(0, batch.getRowCount()), values);
             return values.toVector();
         }
         int firstGroup = arguments.getGroupCount();
         int[] groups = arguments.addGroups(batch.selectColumns(columnIndexes));
+        reserveTable();
         resultBytes += appendResults(batch, arguments.findFirstRows(groups, firstGroup), results);
         rowCount += groups.length;
         return results.toVector().selectRows(groups, groups.length);
+    }
+
+    /** The arrays double as they grow. */
+    private void reserveTable() {
+        long byteCount = 2 * (arguments.estimateBytes() + (long) Long.BYTES * arguments.getGroupCount());
+        if (byteCount > tableBytes) {
+            memory.addBytes(byteCount - tableBytes);
+            tableBytes = byteCount;
+        }
+    }
+
+    private void releaseTexts() {
+        memory.addBytes(-textBytes);
+        textBytes = 0;
     }
 
     private GroupTable createTable() {
@@ -79,11 +104,15 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
             for (int row : rows) {
                 Object value = function.evaluateRow(batch, row);
                 Values.appendValue(values, type, value);
-                charCount += value instanceof String text ? text.length() : 0;
-                SqlLimits.checkLimit(
-                        "the length of the texts that a worker computes at once, unless min_fragment_rows is -1,",
-                        charCount,
-                        MAX_BATCH_CHAR_COUNT);
+                if (value instanceof String text) {
+                    charCount += text.length();
+                    SqlLimits.checkLimit(
+                            "the length of the texts that a worker computes at once, unless min_fragment_rows is -1,",
+                            charCount,
+                            MAX_BATCH_CHAR_COUNT);
+                    textBytes += ValueVector.estimateValueBytes(text);
+                    memory.addBytes(ValueVector.estimateValueBytes(text));
+                }
             }
         } catch (ArithmeticException | DateTimeException | StackOverflowError e) {
             throw FunctionErrors.translateFailure(e);

@@ -17,6 +17,7 @@ import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
+import io.arimadb.expression.vector.ValueVector;
 import io.arimadb.expression.vector.VectorBatch;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -32,6 +33,7 @@ public final class RowEvaluator {
     private static final int MAX_DEPTH = 64;
 
     private final ZoneId timeZone;
+    private final EvaluatorMemory memory;
 
     /** A compiled expression. */
     @FunctionalInterface
@@ -40,7 +42,8 @@ public final class RowEvaluator {
         Object evaluateRow(VectorBatch batch, int row);
     }
 
-    private RowEvaluator(ZoneId timeZone) {
+    private RowEvaluator(ZoneId timeZone, EvaluatorMemory memory) {
+        this.memory = memory;
         this.timeZone = timeZone;
     }
 
@@ -56,7 +59,7 @@ public final class RowEvaluator {
                             leaf -> leaf instanceof BoundExpression.Parameter
                                     ? new BoundExpression.Constant(null, leaf.type())
                                     : leaf),
-                    ZoneOffset.UTC);
+                    ZoneOffset.UTC, new EvaluatorMemory(_ -> {}));
             return true;
         } catch (UnsupportedOperationException _) {
             return false;
@@ -71,8 +74,8 @@ public final class RowEvaluator {
                         .orElse(0);
     }
 
-    static RowFunction compileExpression(BoundExpression expression, ZoneId timeZone) {
-        return new RowEvaluator(timeZone).compileNode(expression);
+    static RowFunction compileExpression(BoundExpression expression, ZoneId timeZone, EvaluatorMemory memory) {
+        return new RowEvaluator(timeZone, memory).compileNode(expression);
     }
 
     private RowFunction compileNode(BoundExpression expression) {
@@ -113,9 +116,13 @@ public final class RowEvaluator {
     }
 
     /** An expression without columns is still evaluated only if a row needs it, since it may fail. */
-    private static RowFunction evaluateOnce(RowFunction function) {
+    private RowFunction evaluateOnce(RowFunction function) {
         Supplier<Optional<Object>> value =
-                Suppliers.memoize(() -> Optional.ofNullable(function.evaluateRow(VectorBatch.EMPTY, 0)));
+                Suppliers.memoize(() -> {
+            Object result = function.evaluateRow(VectorBatch.EMPTY, 0);
+            memory.addBytes(result instanceof String text ? ValueVector.estimateValueBytes(text) : 0);
+            return Optional.ofNullable(result);
+        });
         return (_, _) -> value.get().orElse(null);
     }
 
@@ -144,6 +151,9 @@ public final class RowEvaluator {
         ScalarFunction.Body body = StrictFunctions.findBody(call).orElseThrow(() -> createUnsupportedError(call));
         return compileStrictCall(operands, (values, _) -> {
             Object result = body.apply(values, timeZone);
+            if (result instanceof String text) {
+                memory.addTemporaryText(text.length());
+            }
             return result == null ? null : Values.convertValue(result, call.type(), timeZone);
         });
     }

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class VectorEvaluator {
     private static final int MAX_MEMOIZED_COUNT = 6;
 
     private final ZoneId timeZone;
+    private final EvaluatorMemory memory;
     private int memoizedCount;
 
     /** A compiled expression. The batch has at least one row. */
@@ -44,10 +46,16 @@ public final class VectorEvaluator {
     }
 
     public VectorEvaluator(ZoneId timeZone) {
-        this.timeZone = timeZone;
+        this(timeZone, _ -> {});
     }
 
-    /** Returns the heap that the functions compiled so far can retain. */
+    /** @param heapListener receives each change, in bytes, of the texts and caches that the functions hold. It may throw to stop them */
+    public VectorEvaluator(ZoneId timeZone, LongConsumer heapListener) {
+        this.timeZone = timeZone;
+        memory = new EvaluatorMemory(heapListener);
+    }
+
+    /** Returns the heap that the caches of the functions compiled so far can retain. */
     public long estimateBytes() {
         return 2L * MemoizedFunction.MAX_BYTES * memoizedCount;
     }
@@ -59,7 +67,7 @@ public final class VectorEvaluator {
         }
         ColumnType type = Values.findVectorType(expression.type()).orElseThrow();
         if (Expressions.findInputColumns(expression).isEmpty()) {
-            return new ConstantFunction(new MemoizedFunction(expression, type, timeZone, /* keepsResults= */ false));
+            return new ConstantFunction(new MemoizedFunction(expression, type, timeZone, memory, /* keepsResults= */ false));
         }
         VectorFunction kernel = findKernel(expression);
         if (kernel != null) {
@@ -69,7 +77,7 @@ public final class VectorEvaluator {
         memoizedCount += keepsResults ? 1 : 0;
         List<VectorFunction> arguments = new ArrayList<>();
         VectorFunction function =
-                new MemoizedFunction(extractArguments(expression, arguments, false), type, timeZone, keepsResults);
+                new MemoizedFunction(extractArguments(expression, arguments, false), type, timeZone, memory, keepsResults);
         return batch -> function.evaluateBatch(new VectorBatch(
                 arguments.size(),
                 batch.getRowCount(),

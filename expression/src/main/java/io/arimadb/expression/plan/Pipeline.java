@@ -32,7 +32,7 @@ public record Pipeline(List<Operator> operators, BitSet scannedColumns, Map<Inte
     /** Bounds {@link #countVectors}, and so the heap of a batch. */
     public static final int MAX_VECTOR_COUNT = 1024;
 
-    /** A window function can hold several vectors of all rows of its task. */
+    /** A window function computes several vectors for a batch, of which one may hold a text for each row. */
     private static final int MAX_WINDOW_CALL_COUNT = 16;
 
     /** Returns the pipeline that computes {@code results} from the output of {@code operators}, and nothing else. */

@@ -63,11 +63,16 @@ public final class BlockCursor {
         visibleRows = reader.findVisibleRows(block, range, deletedKeys);
         visibleRowCount = RowRange.countRows(visibleRows);
         remainingRowCount = visibleRowCount;
+        batchRowCount = countBatchPages(block, columnIndexes) * PageCodec.PAGE_ROW_COUNT;
+    }
+
+    /** Returns the most pages of each column that one batch has. */
+    public static int countBatchPages(Block block, List<Integer> columnIndexes) {
         boolean hasLongText = columnIndexes.stream()
                 .anyMatch(index -> getColumnType(block.getColumnTypes(), index).isStoredAsText()
                         && block.getMaxPageBytes(index) > MAX_SHORT_TEXT_PAGE_BYTES);
         int pageCount = hasLongText ? 1 : Math.max(1, MAX_BATCH_PAGE_COUNT / Math.max(1, columnIndexes.size()));
-        batchRowCount = Math.min(pageCount * PageCodec.PAGE_ROW_COUNT, FIXED_WIDTH_BATCH_ROW_COUNT);
+        return Math.min(pageCount, FIXED_WIDTH_BATCH_ROW_COUNT / PageCodec.PAGE_ROW_COUNT);
     }
 
     /** Lets each read overwrite the preceding batch. Its arrays then stay in the core's cache, where new ones would cost memory bandwidth. */

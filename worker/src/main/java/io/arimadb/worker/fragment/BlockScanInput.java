@@ -9,7 +9,6 @@ import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockCursor;
-import io.arimadb.storage.codec.PageCodec;
 import io.arimadb.worker.block.BlockQueries;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,8 +45,7 @@ final class BlockScanInput implements TaskInput {
 
     @Override
     public long estimateBytes() {
-        return VectorBatch.TARGET_ROW_COUNT
-                / PageCodec.PAGE_ROW_COUNT
+        return (long) BlockCursor.countBatchPages(block, columnIndexes)
                 * BlockQueries.estimatePageBytes(block, columnIndexes, List.of());
     }
 

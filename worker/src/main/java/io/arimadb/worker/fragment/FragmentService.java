@@ -34,6 +34,7 @@ import io.arimadb.worker.block.BlockStore;
 import io.arimadb.worker.fragment.operator.BatchSource;
 import io.arimadb.worker.fragment.operator.BroadcastTable;
 import io.arimadb.worker.fragment.operator.OperatorFactory;
+import io.arimadb.worker.fragment.operator.TaskMemory;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.ByteBuffer;
@@ -43,6 +44,8 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** The gRPC handlers of fragments.proto. */
@@ -54,9 +57,6 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
 
     /** A task returns its compute thread this often. */
     private static final long STEP_NANOS = Duration.ofMillis(10).toNanos();
-
-    /** The timeout restarts whenever another task ends. */
-    private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(2);
 
     /** A broadcast's hash table, its sorted row indexes, and the rows. */
     private static final int BROADCAST_HEAP_FACTOR = 3;
@@ -149,7 +149,27 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
         broadcasts.close();
     }
 
+    /** Starts the task again while it runs short of memory, unless it has used the id of a block. */
     private FragmentTaskResult runTask(FragmentTask task) {
+        Object workKey = task.getIsBatch() ? BATCH_WORK_KEY : WORK_KEY;
+        AtomicBoolean hasWrittenBlock = new AtomicBoolean();
+        long minBytes = 0;
+        while (true) {
+            try (TaskMemory memory = new TaskMemory(budget, workKey)) {
+                return executeTask(task, workKey, memory, minBytes, (block, target) -> {
+                    hasWrittenBlock.set(true);
+                    return writeBlock(block, target, task.getWorkerId());
+                });
+            } catch (TaskMemory.ShortageException e) {
+                if (hasWrittenBlock.get()) {
+                    throw e;
+                }
+                minBytes = e.getRequestedBytes();
+            }
+        }
+    }
+
+    private FragmentTaskResult executeTask(FragmentTask task, Object workKey, TaskMemory memory, long minBytes, BiFunction<EncodedBlock, BlockTarget, WrittenBlock> blockWriter) {
         SeriesKeys series = task.getBlockOutput().hasSeries()
                 ? new SeriesKeys(
                         task.getBlockOutput().getSeries(), task.getBlockOutput().getKeyColumnIndex())
@@ -166,27 +186,25 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
         TaskOutput output = task.hasSpoolOutput()
                 ? new PartitionedOutput(spools, task.getSpoolOutput())
                 : new TableOutput(
-                        (block, target) -> writeBlock(block, target, task.getWorkerId()),
+                        blockWriter,
                         task.getBlockOutput(),
                         series,
                         /* hasIds= */ !task.hasCopyFrameInput());
         OperatorFactory factory = new OperatorFactory(
                 ZoneId.of(task.getTimeZone()),
                 Lists.transform(task.getBroadcastIdsList(), this::getBroadcast),
-                task.getExchangeInput().getHeapBytes());
+                task.getExchangeInput().getHeapBytes(), memory);
         BatchSource rows = input;
         for (OperatorMessage operator : task.getOperatorsList()) {
             rows = factory.createOperator(OperatorMessages.fromMessage(operator), rows);
         }
-        long byteCount = input.estimateBytes() + factory.estimateBytes() + output.estimateBytes();
-        // On a small heap, a task of more than this runs alone.
-        long reservedBytes = Math.min(byteCount, budget.getMaxShareBytes() / 8 * 5);
-        Object workKey = task.getIsBatch() ? BATCH_WORK_KEY : WORK_KEY;
-        try (var _ = budget.reserveBytes(workKey, "a part of a statement", reservedBytes, MEMORY_TIMEOUT)) {
-            runSteps(workKey, input, new BatchSplitter(rows), output);
-            Metrics.counter("arimadb.fragment.tasks").increment();
-            return output.createResult();
-        }
+        long fixedBytes = input.estimateBytes() + output.estimateFixedBytes();
+        memory.reserveInitialBytes(
+                input.estimateBytes() + factory.estimateBytes() + output.estimateBytes(), Math.max(minBytes, fixedBytes));
+        memory.addBytes(fixedBytes);
+        runSteps(workKey, input, new BatchSplitter(rows), output, memory.trackBuffer());
+        Metrics.counter("arimadb.fragment.tasks").increment();
+        return output.createResult().toBuilder().setMaxInputBytes(TaskMemory.getMaxInputBytes(budget)).build();
     }
 
     private SpoolReader openReader(FragmentTask task) {
@@ -216,14 +234,14 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
     }
 
     /** Alternates between computing on a compute thread, and I/O on the calling one. */
-    private void runSteps(Object workKey, TaskInput input, BatchSource rows, TaskOutput output) {
+    private void runSteps(Object workKey, TaskInput input, BatchSource rows, TaskOutput output, LongConsumer outputListener) {
         AtomicBoolean isFinished = new AtomicBoolean();
         while (!isFinished.get()) {
             input.fetchBatches();
             var _ = executor.call(
                     workKey,
                     Executors.callable(
-                            () -> FairExecutor.runCancelably(() -> isFinished.set(runStep(input, rows, output)))));
+                            () -> FairExecutor.runCancelably(() -> isFinished.set(runStep(input, rows, output, outputListener)))));
             if (output.needsWrite() && !output.writeEncodedRows()) {
                 return;
             }
@@ -231,7 +249,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
     }
 
     /** Returns whether all rows are encoded. */
-    private static boolean runStep(TaskInput input, BatchSource rows, TaskOutput output) {
+    private static boolean runStep(TaskInput input, BatchSource rows, TaskOutput output, LongConsumer outputListener) {
         long startNanos = System.nanoTime();
         do {
             VectorBatch batch = rows.readBatch();
@@ -241,6 +259,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
             }
             if (batch.getRowCount() > 0) {
                 output.acceptBatch(batch);
+                outputListener.accept(output.getRowBytes());
             }
         } while (input.isReady() && !output.needsWrite() && System.nanoTime() - startNanos < STEP_NANOS);
         return false;

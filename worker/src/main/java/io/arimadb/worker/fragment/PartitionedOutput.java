@@ -9,6 +9,7 @@ import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.rpc.proto.FragmentTaskResult;
 import io.arimadb.rpc.proto.SpoolOutput;
 import io.arimadb.worker.block.BlockService;
+import io.arimadb.worker.fragment.operator.TaskMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +45,12 @@ final class PartitionedOutput implements TaskOutput {
 
     @Override
     public long estimateBytes() {
-        return 3L * bufferBytes;
+        return (long) TaskMemory.BUFFER_FACTOR * bufferBytes;
+    }
+
+    @Override
+    public long getRowBytes() {
+        return rows.getByteCount();
     }
 
     @Override

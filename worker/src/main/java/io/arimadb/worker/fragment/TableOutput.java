@@ -20,6 +20,7 @@ import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
+import io.arimadb.worker.fragment.operator.TaskMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,9 +65,17 @@ final class TableOutput implements TaskOutput {
     /** The rows, their sorted keys and the encoded block. */
     @Override
     public long estimateBytes() {
-        return 3L * MAX_BUFFER_BYTES
-                + (series == null ? 0 : series.estimateBytes())
-                + (lookup == null ? 0 : lookup.estimateBytes());
+        return (long) TaskMemory.BUFFER_FACTOR * MAX_BUFFER_BYTES + estimateFixedBytes();
+    }
+
+    @Override
+    public long estimateFixedBytes() {
+        return (series == null ? 0 : series.estimateBytes()) + (lookup == null ? 0 : lookup.estimateBytes());
+    }
+
+    @Override
+    public long getRowBytes() {
+        return rows.getByteCount();
     }
 
     @Override

@@ -5,8 +5,16 @@ import io.arimadb.rpc.proto.FragmentTaskResult;
 
 /** Receives the rows of a task. Its methods that encode run on a compute thread, and do no I/O. */
 interface TaskOutput {
-    /** Returns the heap that its buffers need. */
+    /** Returns the heap that it needs once its buffers are full. */
     long estimateBytes();
+
+    /** Returns the heap that it needs beside its buffers. */
+    default long estimateFixedBytes() {
+        return 0;
+    }
+
+    /** Returns the estimated heap of the rows that it buffers now. */
+    long getRowBytes();
 
     /** Takes a batch of a {@link BatchSplitter} that has rows. */
     void acceptBatch(VectorBatch batch);

@@ -52,6 +52,13 @@ class Accumulator {
         }
     }
 
+    /** Leaves group 0 without values. */
+    final void clearFirstGroup() {
+        for (long[] state : states) {
+            state[0] = 0;
+        }
+    }
+
     /** Adds each non-null value to the group at its index in {@code groups}. */
     void addValues(int[] groups, ValueVector values) {
         for (int row = 0; row < groups.length; row++) {

@@ -45,11 +45,20 @@ final class AggregationOperator extends BufferingOperator {
         keys.appendBatch(batchKeys.selectRows(firstRows, firstRows.length));
         accumulateRows(batch, rowGroups, groups.getGroupCount());
         inputRowCount += batch.getRowCount();
-        if (plan.isFinal() || estimateBytes() < OperatorFactory.PARTIAL_STATE_BYTES) {
+        if (plan.isFinal() || getRowBytes() + groups.estimateBytes() < OperatorFactory.PARTIAL_STATE_BYTES) {
             return Collections.emptyIterator();
         }
         isBypassed = isIneffective(inputRowCount, groups.getGroupCount());
         return finishInput();
+    }
+
+    @Override
+    long getRowBytes() {
+        long byteCount = keys.getByteCount();
+        for (Accumulator accumulator : accumulators) {
+            byteCount += accumulator.estimateBytes(groups.getGroupCount());
+        }
+        return byteCount;
     }
 
     @Override
@@ -91,14 +100,6 @@ final class AggregationOperator extends BufferingOperator {
         }
         accumulators = createAccumulators();
         return new VectorBatch(columns, groupCount);
-    }
-
-    private long estimateBytes() {
-        long byteCount = keys.getByteCount() + groups.estimateBytes();
-        for (Accumulator accumulator : accumulators) {
-            byteCount += accumulator.estimateBytes(groups.getGroupCount());
-        }
-        return byteCount;
     }
 
     private GroupTable createTable() {

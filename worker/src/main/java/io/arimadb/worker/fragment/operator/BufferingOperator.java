@@ -5,12 +5,14 @@ import io.arimadb.expression.vector.VectorBatch;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator that collects rows before it returns some. */
 abstract class BufferingOperator implements BatchSource {
     private final BatchSource input;
+    private LongConsumer sizeListener = _ -> {};
     private Iterator<VectorBatch> output = Collections.emptyIterator();
     private boolean isFinished;
 
@@ -24,12 +26,22 @@ abstract class BufferingOperator implements BatchSource {
     /** Returns the remaining batches, after the last input. */
     abstract Iterator<VectorBatch> finishInput();
 
+    /** Returns the estimated heap of the rows or groups that it holds now. */
+    abstract long getRowBytes();
+
+    /** Has {@code memory} count {@link #getRowBytes} after each batch, which covers the next growth of the arrays. */
+    final BatchSource trackRows(TaskMemory memory) {
+        sizeListener = memory.trackBuffer();
+        return this;
+    }
+
     @Override
     public final @Nullable VectorBatch readBatch() {
         if (!output.hasNext() && !isFinished) {
             VectorBatch batch = input.readBatch();
             isFinished = batch == null;
             output = batch == null ? finishInput() : batch.getRowCount() == 0 ? output : acceptBatch(batch);
+            sizeListener.accept(getRowBytes());
         }
         return output.hasNext() ? output.next() : isFinished ? null : VectorBatch.EMPTY;
     }

@@ -51,6 +51,11 @@ final class FirstRowsOperator extends BufferingOperator {
     }
 
     @Override
+    long getRowBytes() {
+        return keptRows.getByteCount();
+    }
+
+    @Override
     Iterator<VectorBatch> finishInput() {
         int[] rows = Arrays.copyOf(firstRowsByGroup, groups.getGroupCount());
         VectorBatch batch = keptRows.takeBatch();

@@ -81,6 +81,11 @@ final class JoinOperator extends BufferingOperator {
     }
 
     @Override
+    long getRowBytes() {
+        return 0;
+    }
+
+    @Override
     Iterator<VectorBatch> finishInput() {
         return Collections.emptyIterator();
     }

@@ -21,24 +21,23 @@ public final class OperatorFactory {
     /** An operator that may pass its rows on early holds about this much. It is a constant, so that outputs are reproducible. */
     static final int PARTIAL_STATE_BYTES = 12 << 20;
 
-    /** Growing arrays, hash slots and sort indexes multiply the size of the rows. */
-    private static final int STATE_FACTOR = 3;
-
     private final VectorEvaluator evaluator;
     private final List<BroadcastTable> broadcasts;
     private final long exchangeHeapBytes;
+    private final TaskMemory memory;
     private long stateBytes;
 
-    /** @param exchangeHeapBytes the heap of the task's input if that is an exchange, all of which its first operator may hold */
-    public OperatorFactory(ZoneId timeZone, List<BroadcastTable> broadcasts, long exchangeHeapBytes) {
-        this.evaluator = new VectorEvaluator(timeZone);
+    /** @param exchangeHeapBytes the expected heap of the task's input if that is an exchange, all of which its first operator may hold */
+    public OperatorFactory(ZoneId timeZone, List<BroadcastTable> broadcasts, long exchangeHeapBytes, TaskMemory memory) {
+        this.evaluator = new VectorEvaluator(timeZone, memory::addBytes);
+        this.memory = memory;
         this.broadcasts = broadcasts;
         this.exchangeHeapBytes = exchangeHeapBytes;
     }
 
-    /** Returns the heap that the operators created so far can hold. */
+    /** Returns the heap that the operators created so far are expected to hold. The slices of a partition differ a little in size. */
     public long estimateBytes() {
-        return STATE_FACTOR * stateBytes + evaluator.estimateBytes();
+        return TaskMemory.BUFFER_FACTOR * (stateBytes + exchangeHeapBytes / 8) + evaluator.estimateBytes();
     }
 
     public BatchSource createOperator(Operator operator, BatchSource input) {
@@ -46,8 +45,7 @@ public final class OperatorFactory {
             case Aggregation aggregation -> aggregation.isFinal() ? exchangeHeapBytes : PARTIAL_STATE_BYTES;
             case FirstRows firstRows -> firstRows.isFinal() ? exchangeHeapBytes : PARTIAL_STATE_BYTES;
             case TopRows _ -> PARTIAL_STATE_BYTES;
-            case Window window ->
-                exchangeHeapBytes + exchangeHeapBytes * window.calls().size() / 2;
+            case Window _ -> exchangeHeapBytes;
             default -> 0;
         };
         return switch (operator) {
@@ -59,11 +57,11 @@ public final class OperatorFactory {
             case Join join ->
                 new JoinOperator(
                         input, join, evaluator.compileProjection(join.keys()), broadcasts.get(join.broadcastIndex()));
-            case Aggregation aggregation -> new AggregationOperator(input, aggregation);
+            case Aggregation aggregation -> new AggregationOperator(input, aggregation).trackRows(memory);
             case FirstRows firstRows ->
-                new FirstRowsOperator(input, firstRows, firstRows.isFinal() ? exchangeHeapBytes : 0);
-            case TopRows topRows -> new TopRowsOperator(input, topRows);
-            case Window window -> new WindowOperator(input, window, exchangeHeapBytes);
+                new FirstRowsOperator(input, firstRows, firstRows.isFinal() ? exchangeHeapBytes : 0).trackRows(memory);
+            case TopRows topRows -> new TopRowsOperator(input, topRows).trackRows(memory);
+            case Window window -> new WindowOperator(input, window, exchangeHeapBytes).trackRows(memory);
             case Exchange _ -> throw new IllegalArgumentException("an exchange is the output of a task");
         };
     }

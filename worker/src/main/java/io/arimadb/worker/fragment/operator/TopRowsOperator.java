@@ -42,6 +42,11 @@ final class TopRowsOperator extends BufferingOperator {
     }
 
     @Override
+    long getRowBytes() {
+        return rows.getByteCount();
+    }
+
+    @Override
     Iterator<VectorBatch> finishInput() {
         return sliceBatch(takeFirstRows());
     }

@@ -1,33 +1,38 @@
 package io.arimadb.worker.fragment.operator;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Suppliers;
 import io.arimadb.expression.plan.WindowCall;
 import io.arimadb.expression.vector.ValueVector;
-import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.storage.ColumnType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Computes one {@link WindowCall}. */
+/** Computes one {@link WindowCall}, for ascending ranges of positions. It keeps one running state, and nothing for each row. */
 final class WindowFunction {
     private final WindowCall call;
     private final SortedPartitions partitions;
 
-    /** For each position its rank, or the aggregate of its partition up to it. */
-    private final Supplier<ValueVector> runningValues;
+    /** Its only group has the values from the start of a partition to before {@link #nextPosition}. */
+    private final Supplier<Accumulator> runningState;
+
+    private int nextPosition;
+
+    /** That of the row before {@link #nextPosition}. */
+    private long rank;
 
     WindowFunction(WindowCall call, SortedPartitions partitions) {
         this.call = call;
         this.partitions = partitions;
-        runningValues =
-                Suppliers.memoize(call.kind() == WindowCall.Kind.AGGREGATE ? this::aggregatePrefixes : this::rankRows);
+        runningState = Suppliers.memoize(() -> createAccumulator(1));
     }
 
     /** Returns the values for the positions from {@code start} to before {@code end}. */
     ValueVector computeValues(int start, int end) {
         if (call.kind() != WindowCall.Kind.AGGREGATE && !call.kind().readsOneValue()) {
-            return runningValues.get().selectRows(VectorBatch.listRows(start, end), end - start);
+            return rankRows(start, end);
         }
         int[] firsts = new int[end - start];
         int[] lasts = new int[end - start];
@@ -47,53 +52,71 @@ final class WindowFunction {
             Arrays.setAll(rows, index -> firsts[index] > lasts[index] ? -1 : partitions.getRow(positions[index]));
             return getArgument().selectRowsOrNull(rows, rows.length);
         }
-        if (call.startOffset() != -WindowCall.UNBOUNDED) {
-            return aggregateFrames(firsts, lasts);
-        }
-        int emptyIndex = partitions.getBatch().getRowCount();
-        Arrays.setAll(lasts, index -> firsts[index] > lasts[index] ? emptyIndex : lasts[index]);
-        return runningValues.get().selectRows(lasts, lasts.length);
+        return call.startOffset() == -WindowCall.UNBOUNDED
+                ? aggregatePrefixes(firsts, lasts)
+                : aggregateFrames(firsts, lasts);
     }
 
-    private ValueVector rankRows() {
-        long[] ranks = new long[partitions.getBatch().getRowCount()];
-        for (int position = 0; position < ranks.length; position++) {
-            int rowNumber = position - partitions.getPartitionStart(position) + 1;
+    /** A filter may have skipped the positions before {@code start}. */
+    private ValueVector rankRows(int start, int end) {
+        checkState(nextPosition <= start, "position %s was requested after %s", start, nextPosition);
+        long[] ranks = new long[end - start];
+        for (; nextPosition < end; nextPosition++) {
+            int rowNumber = nextPosition - partitions.getPartitionStart(nextPosition) + 1;
             if (rowNumber == 1 || call.kind() == WindowCall.Kind.ROW_NUMBER) {
-                ranks[position] = rowNumber;
-            } else if (partitions.getPeerStarts().get(position)) {
-                ranks[position] = call.kind() == WindowCall.Kind.RANK ? rowNumber : ranks[position - 1] + 1;
-            } else {
-                ranks[position] = ranks[position - 1];
+                rank = rowNumber;
+            } else if (partitions.getPeerStarts().get(nextPosition)) {
+                rank = call.kind() == WindowCall.Kind.RANK ? rowNumber : rank + 1;
+            }
+            if (nextPosition >= start) {
+                ranks[nextPosition - start] = rank;
             }
         }
         return ValueVector.ofLongs(ColumnType.BIGINT, ranks, ValueVector.NO_NULLS);
     }
 
-    /** One more result follows those of the positions, for a frame without rows. */
-    private ValueVector aggregatePrefixes() {
-        int rowCount = partitions.getBatch().getRowCount();
-        Accumulator accumulator = Accumulator.create(call.argument());
-        accumulator.reserveGroups(rowCount + 1);
-        List<ValueVector> states = accumulator.getStates();
-        for (int position = 0; position < rowCount; position++) {
-            if (position > partitions.getPartitionStart(position)) {
-                accumulator.mergeState(position, states, position - 1);
+    /** Each frame starts at its partition's start. Rows with the same frame share a result. */
+    private ValueVector aggregatePrefixes(int[] firsts, int[] lasts) {
+        Accumulator results = createAccumulator(firsts.length + 1);
+        // Group 0 is for the frames without rows.
+        int[] groups = new int[firsts.length];
+        int lastGroup = 0;
+        Accumulator prefix = runningState.get();
+        List<ValueVector> prefixState = prefix.getStates();
+        for (int index = 0; index < firsts.length; index++) {
+            if (firsts[index] > lasts[index]) {
+                continue;
             }
-            addPosition(accumulator, position, position);
+            if (nextPosition <= firsts[index]) {
+                prefix.clearFirstGroup();
+                nextPosition = firsts[index];
+            }
+            checkState(nextPosition <= lasts[index] + 1, "position %s was requested after %s", lasts[index], nextPosition);
+            if (lastGroup == 0 || nextPosition <= lasts[index]) {
+                for (; nextPosition <= lasts[index]; nextPosition++) {
+                    addPosition(prefix, 0, nextPosition);
+                }
+                results.mergeState(++lastGroup, prefixState, 0);
+            }
+            groups[index] = lastGroup;
         }
-        return accumulator.computeResults(rowCount + 1);
+        return results.computeResults(lastGroup + 1).selectRows(groups, groups.length);
     }
 
     private ValueVector aggregateFrames(int[] firsts, int[] lasts) {
-        Accumulator accumulator = Accumulator.create(call.argument());
-        accumulator.reserveGroups(firsts.length);
+        Accumulator accumulator = createAccumulator(firsts.length);
         for (int index = 0; index < firsts.length; index++) {
             for (int position = firsts[index]; position <= lasts[index]; position++) {
                 addPosition(accumulator, index, position);
             }
         }
         return accumulator.computeResults(firsts.length);
+    }
+
+    private Accumulator createAccumulator(int groupCount) {
+        Accumulator accumulator = Accumulator.create(call.argument());
+        accumulator.reserveGroups(groupCount);
+        return accumulator;
     }
 
     private void addPosition(Accumulator accumulator, int group, int position) {

@@ -26,6 +26,11 @@ final class WindowOperator extends BufferingOperator {
     }
 
     @Override
+    long getRowBytes() {
+        return rows.getByteCount();
+    }
+
+    @Override
     Iterator<VectorBatch> finishInput() {
         VectorBatch batch = rows.takeBatch();
         if (batch.getRowCount() == 0) {
