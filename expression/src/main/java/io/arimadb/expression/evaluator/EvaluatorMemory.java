@@ -1,5 +1,6 @@
 package io.arimadb.expression.evaluator;
 
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Measures the heap that the functions of one {@link VectorEvaluator} hold. Not thread-safe. */
@@ -18,6 +19,21 @@ final class EvaluatorMemory {
     /** {@code byteCount} is negative for a release. */
     void addBytes(long byteCount) {
         listener.accept(byteCount);
+    }
+
+    /** Returns a listener for the row count of each batch for which {@code vectorCount} vectors are about to be computed. */
+    IntConsumer trackVectors(long vectorCount) {
+        return new IntConsumer() {
+            private int maxRowCount;
+
+            @Override
+            public void accept(int rowCount) {
+                if (rowCount > maxRowCount) {
+                    addBytes(Long.BYTES * vectorCount * (rowCount - maxRowCount));
+                    maxRowCount = rowCount;
+                }
+            }
+        };
     }
 
     /** Accounts for a text that lives only while its row is evaluated. */

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ public final class VectorEvaluator {
         this(timeZone, _ -> {});
     }
 
-    /** @param heapListener receives each change, in bytes, of the texts and caches that the functions hold. It may throw to stop them */
+    /** @param heapListener receives each change, in bytes, of the vectors, texts and caches that the functions hold. It may throw to stop them */
     public VectorEvaluator(ZoneId timeZone, LongConsumer heapListener) {
         this.timeZone = timeZone;
         memory = new EvaluatorMemory(heapListener);
@@ -67,7 +68,7 @@ public final class VectorEvaluator {
         }
         ColumnType type = Values.findVectorType(expression.type()).orElseThrow();
         if (Expressions.findInputColumns(expression).isEmpty()) {
-            return new ConstantFunction(new MemoizedFunction(expression, type, timeZone, memory, /* keepsResults= */ false));
+            return new ConstantFunction(new MemoizedFunction(expression, type, timeZone, memory, /* keepsResults= */ false), memory.trackVectors(1));
         }
         VectorFunction kernel = findKernel(expression);
         if (kernel != null) {
@@ -118,10 +119,16 @@ public final class VectorEvaluator {
                 .<VectorFunction>map(expression ->
                         expression.equals(Expressions.UNUSED) ? _ -> ValueVector.ABSENT : compileExpression(expression))
                 .toList();
-        return batch -> new VectorBatch(
-                functions.size(),
-                batch.getRowCount(),
-                index -> functions.get(index).evaluateBatch(batch));
+        IntConsumer rowCountListener = memory.trackVectors(expressions.stream()
+                .filter(expression -> !(expression instanceof InputColumn) && !expression.equals(Expressions.UNUSED))
+                .count());
+        return batch -> {
+            rowCountListener.accept(batch.getRowCount());
+            return new VectorBatch(
+                    functions.size(),
+                    batch.getRowCount(),
+                    index -> functions.get(index).evaluateBatch(batch));
+        };
     }
 
     private @Nullable VectorFunction findKernel(BoundExpression expression) {
@@ -254,10 +261,12 @@ public final class VectorEvaluator {
     /** Repeats the value of an expression without columns, in a vector that all batches share. */
     private static final class ConstantFunction implements VectorFunction {
         private final VectorFunction function;
+        private final IntConsumer rowCountListener;
         private ValueVector values = ValueVector.ABSENT;
         private int capacity;
 
-        ConstantFunction(VectorFunction function) {
+        ConstantFunction(VectorFunction function, IntConsumer rowCountListener) {
+            this.rowCountListener = rowCountListener;
             this.function = function;
         }
 
@@ -266,6 +275,7 @@ public final class VectorEvaluator {
             if (batch.getRowCount() > capacity) {
                 ValueVector value = capacity > 0 ? values : function.evaluateBatch(new VectorBatch(List.of(), 1));
                 capacity = batch.getRowCount();
+                rowCountListener.accept(capacity);
                 values = value.selectRows(new int[capacity], capacity);
             }
             return values;

@@ -40,3 +40,4 @@ SELECT count(*), count(quality) FROM fragment_readings WHERE quality NOT IN (SEL
 SELECT count(*) FROM fragment_readings WHERE (quality IN (SELECT feeder FROM fragment_meters)) IS NULL AND quality NOT IN (SELECT feeder FROM fragment_meters WHERE meter < 0);
 SELECT meter, count(*) FROM fragment_readings WHERE kwh * 2 > (SELECT avg(kwh) FROM fragment_readings WHERE quality = 'A') OR meter = (SELECT meter FROM fragment_meters WHERE meter < 0) GROUP BY 1 ORDER BY 1;
 SELECT quality, sum(kwh) FROM fragment_readings WHERE meter = ANY (ARRAY[3, 3, 4, NULL]) AND quality = ANY ('{A,F}'::text[]) GROUP BY 1 ORDER BY 1;
+SELECT * FROM (SELECT meter, ts, rank() OVER w, dense_rank() OVER w, sum(total) OVER w, min(quality) OVER w, max(kwh) OVER w, count(kwh) OVER w FROM fragment_readings WINDOW w AS (PARTITION BY meter / 59 ORDER BY ts)) AS s WHERE meter = 59 OR (meter = 1 AND ts > '2024-04-10 00:00+00') ORDER BY 1, 2;

@@ -337,6 +337,11 @@ public final class BlockStore implements AutoCloseable {
         indexReservation.forceResize(files.size() * INDEX_BYTES_PER_BLOCK);
     }
 
+    /** Returns whether a write of {@code byteCount} failed for lack of space. Java does not expose errno, and the message depends on the locale. */
+    public static boolean isDiskFull(IOException failure, long freeBytes, long byteCount) {
+        return failure.toString().contains("No space left on device") || freeBytes < byteCount;
+    }
+
     private void writeFile(BlockFile file, byte[] bytes) throws IOException {
         try {
             file.getDirectory().writeFile(file.getId(), bytes);
@@ -346,9 +351,7 @@ public final class BlockStore implements AutoCloseable {
                     && file.getDirectory().getFreeBytes() >= bytes.length + MIN_SEGMENT_FREE_BYTES) {
                 file.getDirectory().recordWriteFailure(e, bytes.length);
             }
-            // Java does not expose errno, and the message depends on the locale.
-            if (e.toString().contains("No space left on device")
-                    || file.getDirectory().getFreeBytes() < bytes.length) {
+            if (isDiskFull(e, file.getDirectory().getFreeBytes(), bytes.length)) {
                 throw new ArimadbException(
                         ErrorCode.DISK_FULL,
                         "a worker's disk is full: cannot write %d bytes to %s: %s"

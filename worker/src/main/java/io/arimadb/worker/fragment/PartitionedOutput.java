@@ -1,6 +1,8 @@
 package io.arimadb.worker.fragment;
 
 import com.google.common.primitives.Longs;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.vector.BatchBuilder;
 import io.arimadb.expression.vector.BatchCodec;
 import io.arimadb.expression.vector.GroupTable;
@@ -95,12 +97,18 @@ final class PartitionedOutput implements TaskOutput {
 
     @Override
     public boolean writeEncodedRows() {
-        spools.checkDiskSpace(
-                frames.stream().mapToLong(frame -> frame.getValue().length).sum());
-        BlockService.runOnDiskThread(() -> {
-            spool = spool == null ? spools.openSpool(message.getSpoolId()) : spool;
-            extents.addAll(spool.writeFrames(frames));
-        });
+        Spool opened = spool == null ? spools.openSpool(message.getSpoolId()) : spool;
+        spool = opened;
+        try {
+            spools.checkDiskSpace(
+                    frames.stream().mapToLong(frame -> frame.getValue().length).sum());
+            BlockService.runOnDiskThread(() -> extents.addAll(opened.writeFrames(frames)));
+        } catch (ArimadbException e) {
+            if (e.getCode() != ErrorCode.DISK_FULL) {
+                throw e;
+            }
+            extents.addAll(opened.holdFrames(frames).orElseThrow(() -> e));
+        }
         frames.clear();
         return true;
     }

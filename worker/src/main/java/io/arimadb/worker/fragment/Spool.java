@@ -1,13 +1,17 @@
 package io.arimadb.worker.fragment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
+import com.google.common.io.Closeables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.fragment.SpoolReader;
 import io.arimadb.rpc.proto.ReadSpoolRequest;
 import io.arimadb.storage.CorruptDataException;
+import io.arimadb.worker.block.BlockStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,24 +25,28 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A temporary file with the outputs of one fragment's tasks on this worker. It has no name once it is open, so no crash leaves
- * it behind. Thread-safe, but an interruption of a thread in its methods closes it.
+ * it behind. Frames for which the disk has no space stay in the heap, while the budget has room to spare. Thread-safe, but an interruption of a thread in its methods closes it.
  */
 final class Spool implements AutoCloseable {
-    private final FileChannel file;
+    private final Path directory;
     private final AtomicLong byteCount = new AtomicLong();
     private final Map<Long, Output> outputsById = new ConcurrentHashMap<>();
-    private final MemoryBudget.Reservation indexReservation;
+    private final MemoryBudget.Reservation reservation;
+    private volatile @Nullable FileChannel file;
+    private boolean isClosed;
     private volatile long lastUseNanos = System.nanoTime();
 
-    /** The position of a frame in the file. */
-    record Extent(int partition, long position, int byteCount, int checksum) {
+    /** The position of a frame in the file, or else the {@code frame} itself. */
+    record Extent(int partition, long position, int byteCount, int checksum, byte @Nullable [] frame) {
         static final int HEAP_BYTES = 48;
     }
 
@@ -48,18 +56,10 @@ final class Spool implements AutoCloseable {
      */
     private record Output(List<Extent> extents, long[] offsets) {}
 
-    Spool(Path directory, MemoryBudget.Reservation indexReservation) {
-        this.indexReservation = indexReservation;
-        try {
-            file = FileChannel.open(
-                    directory.resolve("spool-" + UUID.randomUUID()),
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** @param reservation for the index, and for the frames in the heap */
+    Spool(Path directory, MemoryBudget.Reservation reservation) {
+        this.directory = directory;
+        this.reservation = reservation;
     }
 
     long getByteCount() {
@@ -79,32 +79,49 @@ final class Spool implements AutoCloseable {
         List<Extent> extents = new ArrayList<>();
         for (Map.Entry<Integer, byte[]> frame : frames) {
             byte[] bytes = frame.getValue();
-            extents.add(new Extent(frame.getKey(), position + data.position(), bytes.length, computeChecksum(bytes)));
+            extents.add(new Extent(frame.getKey(), position + data.position(), bytes.length, computeChecksum(bytes), null));
             data.put(bytes);
         }
         try {
+            FileChannel channel = openFile();
             // The JDK keeps a native buffer of the size of the largest write for each thread.
             for (int offset = 0; offset < data.capacity(); ) {
                 int count = Math.min(SpoolReader.FETCH_BYTES / 4, data.capacity() - offset);
-                offset += file.write(data.slice(offset, count), position + offset);
+                offset += channel.write(data.slice(offset, count), position + offset);
             }
         } catch (IOException e) {
+            if (BlockStore.isDiskFull(e, directory.toFile().getUsableSpace(), data.capacity())) {
+                throw new ArimadbException(
+                        ErrorCode.DISK_FULL,
+                        "a worker's disk is full: cannot write %d bytes of the intermediate rows of a statement to %s; add disk space, or SET min_fragment_rows = -1"
+                                .formatted(data.capacity(), directory),
+                        e);
+            }
             throw new UncheckedIOException(e);
         }
         return extents;
     }
 
+    /** As {@link #writeFrames}, into the heap. Returns empty if the budget has no room to spare. */
+    synchronized Optional<List<Extent>> holdFrames(List<Map.Entry<Integer, byte[]>> frames) {
+        checkOpen();
+        lastUseNanos = System.nanoTime();
+        List<Extent> extents = frames.stream()
+                .map(frame -> new Extent(frame.getKey(), 0, frame.getValue().length, 0, frame.getValue()))
+                .toList();
+        long heapBytes = extents.stream().mapToLong(Extent::byteCount).sum();
+        return Optional.of(extents).filter(_ -> reservation.tryResizeOptional(reservation.getByteCount() + heapBytes));
+    }
+
     /** Makes {@code extents} readable as one output, and returns its id. */
     synchronized long addOutput(List<Extent> extents) {
-        if (!file.isOpen()) {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "the spool of a running task was released");
-        }
+        checkOpen();
         List<Extent> sorted = ImmutableList.sortedCopyOf(Comparator.comparingInt(Extent::partition), extents);
         long[] offsets = new long[sorted.size() + 1];
         for (int index = 0; index < sorted.size(); index++) {
             offsets[index + 1] = offsets[index] + sorted.get(index).byteCount();
         }
-        indexReservation.forceResize(indexReservation.getByteCount() + (long) Extent.HEAP_BYTES * offsets.length);
+        reservation.forceResize(reservation.getByteCount() + (long) Extent.HEAP_BYTES * offsets.length);
         // A spool with the same id may have existed before this process started.
         long id = ThreadLocalRandom.current().nextLong();
         outputsById.put(id, new Output(sorted, offsets));
@@ -123,7 +140,7 @@ final class Spool implements AutoCloseable {
             // No extent has the position -1, so the result encodes the index of the partition's first extent.
             int firstIndex = ~Collections.binarySearch(
                     output.extents(),
-                    new Extent(request.getFirstPartition(), -1, 0, 0),
+                    new Extent(request.getFirstPartition(), -1, 0, 0, null),
                     Comparator.comparingInt(Extent::partition).thenComparingLong(Extent::position));
             long offset = output.offsets()[firstIndex] + request.getOffsets(rangeIndex);
             long endOffset = offset + request.getByteCounts(rangeIndex);
@@ -138,18 +155,44 @@ final class Spool implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        indexReservation.close();
+        isClosed = true;
+        reservation.close();
         try {
-            file.close();
+            Closeables.close(file, /* swallowIOException= */ false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    private synchronized FileChannel openFile() throws IOException {
+        checkOpen();
+        FileChannel channel = file;
+        if (channel == null) {
+            channel = FileChannel.open(
+                    directory.resolve("spool-" + UUID.randomUUID()),
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+            file = channel;
+        }
+        return channel;
+    }
+
+    private synchronized void checkOpen() {
+        if (isClosed) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "the spool of a running task was released");
+        }
+    }
+
     private byte[] readExtent(Extent extent) {
+        if (extent.frame() != null) {
+            return extent.frame();
+        }
+        FileChannel channel = requireNonNull(file);
         ByteBuffer bytes = ByteBuffer.allocate(extent.byteCount());
         try {
-            while (bytes.hasRemaining() && file.read(bytes, extent.position() + bytes.position()) >= 0) {}
+            while (bytes.hasRemaining() && channel.read(bytes, extent.position() + bytes.position()) >= 0) {}
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -53,7 +53,7 @@ final class SpoolStore implements AutoCloseable {
                 id,
                 _ -> new Spool(
                         directories.get(Math.floorMod(id.hashCode(), directories.size())),
-                        budget.openReservation("(spools)", "the index of a spool")));
+                        budget.openReservation("(spools)", "a spool")));
     }
 
     Spool getSpool(String id) {
@@ -66,7 +66,7 @@ final class SpoolStore implements AutoCloseable {
 
     /** Throws unless the spools can grow by {@code byteCount}, and still leave as much disk space to blocks as they take. */
     void checkDiskSpace(long byteCount) {
-        long maxBytes = freeDiskBytes.getAsLong() / 2;
+        long maxBytes = Math.max(0, freeDiskBytes.getAsLong() / 2);
         if (sumBytes() + byteCount > maxBytes) {
             throw new ArimadbException(
                     ErrorCode.DISK_FULL,
