@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs the tasks of a fragment that have no result. A worker gets its next task when one ends, so a fast worker does more. */
 final class FragmentJob implements Job {
     /** {@code DISK_FULL} is retried too, since another replica may have space. A lost input needs other tasks first. */
-    static final RetryPolicy RETRY_POLICY =
-            RetryPolicy.withBackoff(failure -> failure.isRetryable() && !(failure instanceof UnreadableSpoolException), Duration.ofSeconds(10));
+    static final RetryPolicy RETRY_POLICY = RetryPolicy.withBackoff(
+            failure -> failure.isRetryable() && !(failure instanceof UnreadableSpoolException), Duration.ofSeconds(10));
 
     /** An attempt is a straggler after this, plus a multiple of the longest successful one. */
     private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(2);
@@ -124,14 +124,12 @@ final class FragmentJob implements Job {
             List<Integer> candidates = holderIds.orElse(liveIds).stream()
                     .filter(id -> capacitiesByWorker.containsKey(id) && !tasksByWorker.containsEntry(id, taskIndex))
                     .toList();
-            Optional<Integer> workerId = removeIfOthersRemain(
-                            removeFailedWorkers(candidates, taskIndex),
-                            suspectIds::contains)
-                    .stream()
-                    .filter(hasCapacity)
-                    .min(Comparator.comparingDouble(
-                            id -> (double) Math.max(tasksByWorker.get(id).size(), statement.countRunningTasks(id))
-                                    / capacitiesByWorker.getOrDefault(id, 1)));
+            Optional<Integer> workerId =
+                    removeIfOthersRemain(removeFailedWorkers(candidates, taskIndex), suspectIds::contains).stream()
+                            .filter(hasCapacity)
+                            .min(Comparator.comparingDouble(id ->
+                                    (double) Math.max(tasksByWorker.get(id).size(), statement.countRunningTasks(id))
+                                            / capacitiesByWorker.getOrDefault(id, 1)));
             if (workerId.isPresent()) {
                 tasksByWorker.put(workerId.get(), taskIndex);
                 attempts.add(new TaskAttempt(workerId.get(), taskIndex));
@@ -143,7 +141,10 @@ final class FragmentJob implements Job {
         }
         if (attempts.isEmpty() && tasksByWorker.keySet().stream().noneMatch(capacitiesByWorker::containsKey)) {
             state.postponeAssignment(
-                    obstacle != null ? obstacle : new ArimadbException(ErrorCode.UNAVAILABLE, "no live worker can run a part of the statement"));
+                    obstacle != null
+                            ? obstacle
+                            : new ArimadbException(
+                                    ErrorCode.UNAVAILABLE, "no live worker can run a part of the statement"));
         }
         return attempts;
     }

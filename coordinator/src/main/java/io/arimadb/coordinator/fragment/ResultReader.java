@@ -89,10 +89,7 @@ public final class ResultReader implements AutoCloseable {
                 spool.getSpoolId(),
                 new PartitionInput(fragment, outputs, statement),
                 outputs,
-                new SpoolReader(
-                        statement.getScheduler(),
-                        statement::readSpool,
-                        outputs.locatePartitions(0, 1)));
+                new SpoolReader(statement.getScheduler(), statement::readSpool, outputs.locatePartitions(0, 1)));
     }
 
     private void releaseWave() {

@@ -86,7 +86,8 @@ class FragmentRecoveryTest {
     void endsTheCallsThatWaitForAWorkerOnceItIsDown() throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
             AtomicInteger checkCount = new AtomicInteger();
-            Membership downAtSecondCheck = Reflection.newProxy(Membership.class, (_, _, _) -> checkCount.incrementAndGet() % 2 == 1);
+            Membership downAtSecondCheck =
+                    Reflection.newProxy(Membership.class, (_, _, _) -> checkCount.incrementAndGet() % 2 == 1);
             FragmentTask task = FragmentTask.newBuilder()
                     .setExchangeInput(ExchangeInput.newBuilder()
                             .setPartitions(SpoolPartitions.newBuilder().addWorkerIds(1)))
@@ -124,7 +125,9 @@ class FragmentRecoveryTest {
                 }
             }
 
-            assertThat(workerIds.subList(0, 3)).containsExactlyInAnyOrder(1, 2, 3).isEqualTo(workerIds.subList(3, 6));
+            assertThat(workerIds.subList(0, 3))
+                    .containsExactlyInAnyOrder(1, 2, 3)
+                    .isEqualTo(workerIds.subList(3, 6));
         }
     }
 

@@ -44,7 +44,12 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
     private long textBytes;
 
     /** @param keepsResults false to evaluate every row, in no memory */
-    MemoizedFunction(BoundExpression expression, ColumnType type, ZoneId timeZone, EvaluatorMemory memory, boolean keepsResults) {
+    MemoizedFunction(
+            BoundExpression expression,
+            ColumnType type,
+            ZoneId timeZone,
+            EvaluatorMemory memory,
+            boolean keepsResults) {
         this.function = RowEvaluator.compileExpression(expression, timeZone, memory);
         this.memory = memory;
         this.type = type;

@@ -59,7 +59,8 @@ public final class RowEvaluator {
                             leaf -> leaf instanceof BoundExpression.Parameter
                                     ? new BoundExpression.Constant(null, leaf.type())
                                     : leaf),
-                    ZoneOffset.UTC, new EvaluatorMemory(_ -> {}));
+                    ZoneOffset.UTC,
+                    new EvaluatorMemory(_ -> {}));
             return true;
         } catch (UnsupportedOperationException _) {
             return false;
@@ -117,8 +118,7 @@ public final class RowEvaluator {
 
     /** An expression without columns is still evaluated only if a row needs it, since it may fail. */
     private RowFunction evaluateOnce(RowFunction function) {
-        Supplier<Optional<Object>> value =
-                Suppliers.memoize(() -> {
+        Supplier<Optional<Object>> value = Suppliers.memoize(() -> {
             Object result = function.evaluateRow(VectorBatch.EMPTY, 0);
             memory.addBytes(result instanceof String text ? ValueVector.estimateValueBytes(text) : 0);
             return Optional.ofNullable(result);

@@ -68,7 +68,9 @@ public final class VectorEvaluator {
         }
         ColumnType type = Values.findVectorType(expression.type()).orElseThrow();
         if (Expressions.findInputColumns(expression).isEmpty()) {
-            return new ConstantFunction(new MemoizedFunction(expression, type, timeZone, memory, /* keepsResults= */ false), memory.trackVectors(1));
+            return new ConstantFunction(
+                    new MemoizedFunction(expression, type, timeZone, memory, /* keepsResults= */ false),
+                    memory.trackVectors(1));
         }
         VectorFunction kernel = findKernel(expression);
         if (kernel != null) {
@@ -77,8 +79,8 @@ public final class VectorEvaluator {
         boolean keepsResults = memoizedCount < MAX_MEMOIZED_COUNT;
         memoizedCount += keepsResults ? 1 : 0;
         List<VectorFunction> arguments = new ArrayList<>();
-        VectorFunction function =
-                new MemoizedFunction(extractArguments(expression, arguments, false), type, timeZone, memory, keepsResults);
+        VectorFunction function = new MemoizedFunction(
+                extractArguments(expression, arguments, false), type, timeZone, memory, keepsResults);
         return batch -> function.evaluateBatch(new VectorBatch(
                 arguments.size(),
                 batch.getRowCount(),

@@ -87,14 +87,21 @@ class FragmentMemoryTest {
 
     @Test
     void refusesManyLongConstants() {
-        assertRefused(createSum(40, index -> "max(length(%s || ts))"
-                .formatted("repeat('%c', 1000000) || ".formatted('a' + index % 26).repeat(3) + "''")));
+        assertRefused(createSum(
+                40,
+                index -> "max(length(%s || ts))"
+                        .formatted("repeat('%c', 1000000) || "
+                                        .formatted('a' + index % 26)
+                                        .repeat(3) + "''")));
     }
 
     private static String createSum(int termCount, IntFunction<String> termFactory) {
         return IntStream.range(0, termCount)
                 .mapToObj(termFactory)
-                .collect(joining(", ", "SELECT (SELECT sum(term) FROM unnest(terms) AS term) FROM (SELECT ARRAY[", "] AS terms FROM readings WHERE ts < 8192) AS s"));
+                .collect(joining(
+                        ", ",
+                        "SELECT (SELECT sum(term) FROM unnest(terms) AS term) FROM (SELECT ARRAY[",
+                        "] AS terms FROM readings WHERE ts < 8192) AS s"));
     }
 
     private static void assertRefused(String sql) {

@@ -169,7 +169,12 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
         }
     }
 
-    private FragmentTaskResult executeTask(FragmentTask task, Object workKey, TaskMemory memory, long minBytes, BiFunction<EncodedBlock, BlockTarget, WrittenBlock> blockWriter) {
+    private FragmentTaskResult executeTask(
+            FragmentTask task,
+            Object workKey,
+            TaskMemory memory,
+            long minBytes,
+            BiFunction<EncodedBlock, BlockTarget, WrittenBlock> blockWriter) {
         SeriesKeys series = task.getBlockOutput().hasSeries()
                 ? new SeriesKeys(
                         task.getBlockOutput().getSeries(), task.getBlockOutput().getKeyColumnIndex())
@@ -185,26 +190,26 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
         };
         TaskOutput output = task.hasSpoolOutput()
                 ? new PartitionedOutput(spools, task.getSpoolOutput())
-                : new TableOutput(
-                        blockWriter,
-                        task.getBlockOutput(),
-                        series,
-                        /* hasIds= */ !task.hasCopyFrameInput());
+                : new TableOutput(blockWriter, task.getBlockOutput(), series, /* hasIds= */ !task.hasCopyFrameInput());
         OperatorFactory factory = new OperatorFactory(
                 ZoneId.of(task.getTimeZone()),
                 Lists.transform(task.getBroadcastIdsList(), this::getBroadcast),
-                task.getExchangeInput().getHeapBytes(), memory);
+                task.getExchangeInput().getHeapBytes(),
+                memory);
         BatchSource rows = input;
         for (OperatorMessage operator : task.getOperatorsList()) {
             rows = factory.createOperator(OperatorMessages.fromMessage(operator), rows);
         }
         long fixedBytes = input.estimateBytes() + output.estimateFixedBytes();
         memory.reserveInitialBytes(
-                input.estimateBytes() + factory.estimateBytes() + output.estimateBytes(), Math.max(minBytes, fixedBytes));
+                input.estimateBytes() + factory.estimateBytes() + output.estimateBytes(),
+                Math.max(minBytes, fixedBytes));
         memory.addBytes(fixedBytes);
         runSteps(workKey, input, new BatchSplitter(rows), output, memory.trackBuffer());
         Metrics.counter("arimadb.fragment.tasks").increment();
-        return output.createResult().toBuilder().setMaxInputBytes(TaskMemory.getMaxInputBytes(budget)).build();
+        return output.createResult().toBuilder()
+                .setMaxInputBytes(TaskMemory.getMaxInputBytes(budget))
+                .build();
     }
 
     private SpoolReader openReader(FragmentTask task) {
@@ -234,14 +239,15 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
     }
 
     /** Alternates between computing on a compute thread, and I/O on the calling one. */
-    private void runSteps(Object workKey, TaskInput input, BatchSource rows, TaskOutput output, LongConsumer outputListener) {
+    private void runSteps(
+            Object workKey, TaskInput input, BatchSource rows, TaskOutput output, LongConsumer outputListener) {
         AtomicBoolean isFinished = new AtomicBoolean();
         while (!isFinished.get()) {
             input.fetchBatches();
             var _ = executor.call(
                     workKey,
-                    Executors.callable(
-                            () -> FairExecutor.runCancelably(() -> isFinished.set(runStep(input, rows, output, outputListener)))));
+                    Executors.callable(() -> FairExecutor.runCancelably(
+                            () -> isFinished.set(runStep(input, rows, output, outputListener)))));
             if (output.needsWrite() && !output.writeEncodedRows()) {
                 return;
             }

@@ -79,7 +79,8 @@ final class Spool implements AutoCloseable {
         List<Extent> extents = new ArrayList<>();
         for (Map.Entry<Integer, byte[]> frame : frames) {
             byte[] bytes = frame.getValue();
-            extents.add(new Extent(frame.getKey(), position + data.position(), bytes.length, computeChecksum(bytes), null));
+            extents.add(
+                    new Extent(frame.getKey(), position + data.position(), bytes.length, computeChecksum(bytes), null));
             data.put(bytes);
         }
         try {

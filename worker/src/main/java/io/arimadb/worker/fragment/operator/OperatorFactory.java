@@ -28,7 +28,8 @@ public final class OperatorFactory {
     private long stateBytes;
 
     /** @param exchangeHeapBytes the expected heap of the task's input if that is an exchange, all of which its first operator may hold */
-    public OperatorFactory(ZoneId timeZone, List<BroadcastTable> broadcasts, long exchangeHeapBytes, TaskMemory memory) {
+    public OperatorFactory(
+            ZoneId timeZone, List<BroadcastTable> broadcasts, long exchangeHeapBytes, TaskMemory memory) {
         this.evaluator = new VectorEvaluator(timeZone, memory::addBytes);
         this.memory = memory;
         this.broadcasts = broadcasts;

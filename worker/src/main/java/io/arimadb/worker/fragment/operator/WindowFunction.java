@@ -91,7 +91,8 @@ final class WindowFunction {
                 prefix.clearFirstGroup();
                 nextPosition = firsts[index];
             }
-            checkState(nextPosition <= lasts[index] + 1, "position %s was requested after %s", lasts[index], nextPosition);
+            checkState(
+                    nextPosition <= lasts[index] + 1, "position %s was requested after %s", lasts[index], nextPosition);
             if (lastGroup == 0 || nextPosition <= lasts[index]) {
                 for (; nextPosition <= lasts[index]; nextPosition++) {
                     addPosition(prefix, 0, nextPosition);

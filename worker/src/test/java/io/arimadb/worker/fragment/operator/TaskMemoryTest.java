@@ -23,7 +23,8 @@ class TaskMemoryTest {
                 assertThat(budget.getReservedBytes()).isBetween(usedBytes, budget.getCapacityBytes());
             }
 
-            assertThatThrownBy(() -> memory.addBytes(MIB)).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+            assertThatThrownBy(() -> memory.addBytes(MIB))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
         }
         assertThat(budget.getReservedBytes()).isZero();
     }
