@@ -2,11 +2,11 @@ package io.arimadb.sql.function;
 
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.layout.SeriesSelection;
+import io.arimadb.coordinator.table.KeySelection;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.TableDescription;
-import io.arimadb.sql.query.plan.KeySelection;
 import io.arimadb.storage.RankRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;

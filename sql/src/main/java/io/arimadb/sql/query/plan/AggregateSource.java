@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
+import io.arimadb.coordinator.table.KeySelection;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.expression.function.DecimalArithmetic;
 import io.arimadb.expression.function.FloatFunctions;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.coordinator.fragment.PipelineRun;
 import io.arimadb.coordinator.fragment.ResultReader;
+import io.arimadb.coordinator.table.KeySelection;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.bound.BoundExpression;

@@ -3,6 +3,7 @@ package io.arimadb.sql.query.plan;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
+import io.arimadb.coordinator.table.KeySelection;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.ScanRequest.RowOrder;

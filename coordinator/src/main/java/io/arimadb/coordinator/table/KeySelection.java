@@ -1,4 +1,4 @@
-package io.arimadb.sql.query.plan;
+package io.arimadb.coordinator.table;
 
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.ColumnFilter;
