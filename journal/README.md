@@ -159,7 +159,9 @@ Each has its cause, its fix and its test.
 | [loader](bugs/loader) | `arimadb load` |
 | [memory](bugs/memory) | Exhausted heaps, deadlocks and starvation |
 | [recovery](bugs/recovery) | `arimadb recover` and restore |
+| [regression](bugs/regression) | Regressors and the times that they apply to |
 | [searches](bugs/searches) | Snapshots, chunks and progress of searches |
 | [sql](bugs/sql) | Statements, queries and query processes |
 | [storage](bugs/storage) | Blocks, repair, clustering and decommissioning |
+| [stored-models](bugs/stored-models) | Applying a stored model to later rows |
 | [time-grid](bugs/time-grid) | Intervals, time zones and forecast times |

@@ -13,14 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Observes a search that cannot finish while its only worker is paused. */
+/** Observes a search that cannot finish while its only worker is paused. A single coordinator would lack a witness of its submission. */
 @Tag("process")
 class WaitingSearchTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     @Test
     void sendsProgressNoticesAndOutlivesACancelledWait() throws Exception {
-        try (ProcessCluster cluster = ProcessCluster.start(1, 1);
+        try (ProcessCluster cluster = ProcessCluster.start(3, 1);
                 Connection connection = cluster.connect();
                 var statement = connection.createStatement()) {
             statement.execute("SELECT arima_generate('t', 1000, ar => '{0.5}')");
