@@ -9,3 +9,4 @@ Fix: `TimeComparison` compares in constant memory, so the check reads every row 
 Test: `CandidateTimeCheckTest.refusesDifferenceAfterTheSample`, `refusesDifferenceInALaterFile` and `refusesAuditTimestampOnTheDateOfNumberedPeriods`.
 
 Cost: timestamps beside a date and a coarser `hour` need `--time-column`. A first load with several candidates and without that option reads its files once more, on one thread.
+For 3,000,000 rows with a start and an end, the client took 8.8, 7.5 and 8.0 s of user time, and 5.9, 4.8 and 5.3 s with the option (alternating, on an overloaded machine).

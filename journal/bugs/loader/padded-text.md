@@ -13,3 +13,4 @@ times is refused at its first padded text, with `--text-padding trim` or `keep`.
 Test: `TextPaddingTest`, `WorkbookTest.storesTheCharactersOfAString`, and `CsvTokenizerTest`, which compares the padded cells of both readers.
 
 Cost: such files need the option. A file that pads only its texts now stores the padding.
+For 3,000,000 rows without padding, the client took 5.0, 4.4 and 4.7 s of user time before, and 5.2, 4.5 and 5.2 s after this and the other fixes of the loader (alternating, on an overloaded machine).
