@@ -106,6 +106,14 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
                 .ranges();
     }
 
+    /** Returns the times of the partitions that overlap {@code times}, or {@code times} if no key has one of them. */
+    public TimeRange coverPartitionTimes(TimeRange times) {
+        return coverPartitions(coverTimes(List.of(times)).ranges()).stream()
+                .map(this::decodeRange)
+                .findAny()
+                .orElse(times);
+    }
+
     public boolean spansPartitions(KeyRange keys) {
         return getPartition(keys.firstKey()) != getPartition(keys.lastKey());
     }
@@ -190,7 +198,7 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
     }
 
     /** Returns the ranges of time / timeStep that keys can have in {@code ranges}. */
-    private List<KeyRange> convertToUnits(List<TimeRange> ranges) {
+    List<KeyRange> convertToUnits(List<TimeRange> ranges) {
         return Lists.transform(ranges, this::convertToUnits).stream()
                 .flatMap(Optional::stream)
                 .toList();
@@ -202,7 +210,7 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
         return firstUnit <= lastUnit ? Optional.of(new KeyRange(firstUnit, lastUnit)) : Optional.empty();
     }
 
-    private long packKey(int ordinal, long unit) {
+    long packKey(int ordinal, long unit) {
         return (unit >> offsetBitCount << ordinalBitCount | ordinal) << offsetBitCount | unit & getOffsetMask();
     }
 

@@ -10,13 +10,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of keys.
  *
  * @param ranges sorted, disjoint and not adjacent; the constructor sorts and merges its argument
  */
-public record KeyRangeSet(List<KeyRange> ranges) {
+public record KeyRangeSet(List<KeyRange> ranges) implements KeySet {
     public static final KeyRangeSet EMPTY = of();
     public static final KeyRangeSet ALL = of(KeyRange.ALL);
 
@@ -67,6 +68,18 @@ public record KeyRangeSet(List<KeyRange> ranges) {
         return new KeyRangeSet(ranges).coarsen(maxRangeCount);
     }
 
+    @Override
+    public @Nullable KeyRange findFirstRange(KeyRange bounds) {
+        int index = KeyRange.findStartIndex(ranges, bounds);
+        return index < ranges.size() ? ranges.get(index).intersect(bounds).orElse(null) : null;
+    }
+
+    @Override
+    public KeyRangeSet decodeOrdinals(KeyCodec codec) {
+        return codec.decodeOrdinals(ranges);
+    }
+
+    @Override
     public boolean isEmpty() {
         return ranges.isEmpty();
     }
@@ -75,6 +88,7 @@ public record KeyRangeSet(List<KeyRange> ranges) {
         return overlaps(new KeyRange(key, key));
     }
 
+    @Override
     public boolean overlaps(KeyRange range) {
         int index = KeyRange.findStartIndex(ranges, range);
         return index < ranges.size() && ranges.get(index).overlaps(range);

@@ -75,16 +75,21 @@ public final class KeyValueBuffer {
 
     /** Removes the pairs whose value is NULL, and keeps the order of the others. */
     public void removeNulls() {
-        int count = 0;
-        while (count < size && !Double.isNaN(values[count])) {
-            count++;
+        size = removeNulls(keys, values, 0, size);
+    }
+
+    /** Moves those of {@code count} pairs from {@code offset} whose value is not NULL to their front, and returns their number. */
+    public static int removeNulls(long[] keys, double[] values, int offset, int count) {
+        int end = offset;
+        while (end < offset + count && !Double.isNaN(values[end])) {
+            end++;
         }
-        for (int index = count; index < size; index++) {
-            keys[count] = keys[index];
-            values[count] = values[index];
-            count += isNull(values[index]) ? 0 : 1;
+        for (int index = end; index < offset + count; index++) {
+            keys[end] = keys[index];
+            values[end] = values[index];
+            end += isNull(values[index]) ? 0 : 1;
         }
-        size = count;
+        return end - offset;
     }
 
     /** Removes all pairs and keeps the capacity. */

@@ -114,14 +114,25 @@ public final class Tombstones {
     }
 
     /** Returns the tombstones that can delete any of {@code keys} from a block of {@code order} or a later one. */
-    public Tombstones select(KeyRangeSet keys, CommitOrder order) {
+    public Tombstones select(KeySet keys, CommitOrder order) {
+        return select(keys, KeyRangeSet.ALL, order);
+    }
+
+    /** As {@link #select(KeySet, CommitOrder)}, for those of {@code keys} that are in {@code extents}. */
+    public Tombstones select(KeySet keys, KeyRangeSet extents, CommitOrder order) {
         List<Tombstone> selected = new ArrayList<>();
-        for (int rangeIndex = 0; !isEmpty() && rangeIndex < keys.ranges().size(); rangeIndex++) {
-            streamLaterIndexes(keys.ranges().get(rangeIndex), order)
-                    .mapToObj(tombstones::get)
-                    .filter(tombstone ->
-                            selected.isEmpty() || !selected.getLast().equals(tombstone))
-                    .forEachOrdered(selected::add);
+        for (KeyRange extent : extents.ranges()) {
+            for (KeyRange part = keys.findFirstRange(extent); part != null; ) {
+                streamLaterIndexes(part, order)
+                        .mapToObj(tombstones::get)
+                        .filter(tombstone ->
+                                selected.isEmpty() || !selected.getLast().equals(tombstone))
+                        .forEachOrdered(selected::add);
+                int nextIndex = findEndIndex(part);
+                part = nextIndex == size()
+                        ? null
+                        : keys.findRangeAfter(tombstones.get(nextIndex).range().firstKey() - 1, extent);
+            }
         }
         return selected.size() == size() ? this : new Tombstones(selected);
     }
@@ -156,6 +167,18 @@ public final class Tombstones {
     /** Returns whether every key of {@code range} is deleted from a block of {@code order}. */
     public boolean deletesAll(KeyRange range, CommitOrder order) {
         return deletesAll(tombstones, range, order);
+    }
+
+    /** As {@link #deletesAll(KeyRange, CommitOrder)}, for those of {@code keys} that are in {@code extent}. */
+    public boolean deletesAll(KeySet keys, KeyRange extent, CommitOrder order) {
+        for (KeyRange part = keys.findFirstRange(extent); part != null; ) {
+            if (!deletesAll(part, order)) {
+                return false;
+            }
+            part = keys.findRangeAfter(
+                    tombstones.get(findEndIndex(part) - 1).range().lastKey(), extent);
+        }
+        return true;
     }
 
     /** As {@link #deletesAll(KeyRange, CommitOrder)}, for disjoint {@code tombstones} in key order. */

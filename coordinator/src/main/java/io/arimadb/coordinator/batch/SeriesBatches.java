@@ -9,15 +9,19 @@ import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.model.series.ChunkBoundaries;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.scheduler.Attempt;
+import io.arimadb.rpc.scheduler.PeerTimes;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
 import java.time.Duration;
@@ -54,12 +58,22 @@ public final class SeriesBatches {
      * @param template has the operation, the columns and the most rows of a series
      * @param resultBytesPerSeries estimates the heap of a result, and of what the caller makes of it
      * @param targetReserver null unless the template has an output, whose block it places for the worker with the given id
+     * @param peerTimes those of its finished tasks
      */
     public record Operation(
             SeriesContext context,
             SeriesBatchRequest template,
             long resultBytesPerSeries,
-            @Nullable IntFunction<BlockTarget> targetReserver) {
+            @Nullable IntFunction<BlockTarget> targetReserver,
+            PeerTimes peerTimes) {
+        public Operation(
+                SeriesContext context,
+                SeriesBatchRequest template,
+                long resultBytesPerSeries,
+                @Nullable IntFunction<BlockTarget> targetReserver) {
+            this(context, template, resultBytesPerSeries, targetReserver, new PeerTimes());
+        }
+
         public Operation(SeriesContext context, SeriesBatchRequest template, long resultBytesPerSeries) {
             this(context, template, resultBytesPerSeries, null);
         }
@@ -76,6 +90,11 @@ public final class SeriesBatches {
         return Math.min(
                 ChunkBoundaries.DEFAULT_CHUNK_ROWS,
                 cluster.catalog().getLocalState().getChunkRows());
+    }
+
+    /** Returns whether all workers accept the {@linkplain SeriesKeys#listCorners corners} of series and times in place of their key ranges. */
+    public boolean usesCorners() {
+        return cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.THIRD);
     }
 
     /** Returns how many series a task takes, so that all cores get several tasks. */
@@ -171,16 +190,23 @@ public final class SeriesBatches {
     private SeriesBatchResponse runTask(Operation operation, List<SeriesItem> items, int ownerId) {
         TableSnapshot table = operation.context.getSnapshot();
         TableSchema schema = table.schema();
-        List<KeyRange> keys = SeriesRanges.listRanges(
-                schema.getKeyCodec(),
-                SeriesBlockIndex.of(table).getExtents(),
-                Lists.transform(items, SeriesItem::getOrdinal),
-                TimeRange.ALL);
+        SeriesKeys keys = SeriesKeys.of(
+                schema.getKeyCodec(), Lists.transform(items, SeriesItem::getOrdinal), List.of(TimeRange.ALL));
+        List<KeyRange> ranges = SeriesBlockIndex.of(table).getExtents();
+        RowSource.Builder source = RowSource.newBuilder();
+        if (usesCorners()) {
+            source.setCornerCodec(BlockMessages.toMessage(schema.getKeyCodec()));
+        } else {
+            ranges = SeriesRanges.listRanges(keys, ranges, /* usesCorners= */ false);
+        }
+        source.addAllRanges(Lists.transform(ranges, BlockMessages::toMessage));
+        SeriesTask task =
+                new SeriesTask(operation.context, keys, source.build(), ownerId, operation.peerTimes, items.size());
         SeriesBatchRequest request = operation.template.toBuilder()
                 .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec()))
                 .addAllItems(items)
                 .build();
-        return workers.runTask(operation.context, keys, ownerId, (stub, rows) -> {
+        return workers.runTask(task, (stub, rows) -> {
             SeriesBatchRequest.Builder attempt = request.toBuilder().setRows(rows);
             if (operation.targetReserver != null) {
                 attempt.getOutputBuilder().setTarget(operation.targetReserver.apply(rows.getWorkerId()));

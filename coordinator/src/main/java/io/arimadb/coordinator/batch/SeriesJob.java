@@ -7,13 +7,12 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerLosses;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.rpc.scheduler.PeerTimes;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +22,8 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task on short series, on any worker. Its duration is unknown, so an attempt is a straggler only once its worker has stopped
- * computing or answering. A task that keeps ending its workers fails.
+ * One task on short series, on any worker. An attempt is a straggler once its worker has stopped computing or answering, or
+ * once it has taken much longer than its peers while another worker is idle. A task that keeps ending its workers fails.
  */
 final class SeriesJob<R> implements Job {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
@@ -39,25 +38,30 @@ final class SeriesJob<R> implements Job {
     /** An owner that answers is probably waiting for a source, which it hedges itself. */
     private static final long MAX_OWNER_IDLE_NANOS = Duration.ofSeconds(20).toNanos();
 
+    /** An attempt that advances is slow after this, plus a multiple of its peers' time. */
+    private static final long MIN_SLOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final int SLOWDOWN_FACTOR = 3;
+
+    /** The time after which an attempt is slow while no peer has finished. */
+    private static final long UNCOMPARED_SLOW_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Each hedge of a slow attempt lengthens the next delay, which bounds the work wasted on a task that is long everywhere. */
+    private static final int SLOW_BACKOFF_FACTOR = 4;
+
     private final SeriesWorkers workers;
-    private final SeriesContext context;
-    private final List<KeyRange> keys;
-    private final int ownerId;
+    private final SeriesTask task;
     private final SeriesWorkers.Call<R> call;
     private final Set<Integer> runningWorkerIds = new HashSet<>();
     private final WorkerLosses losses;
     private @Nullable R result;
 
-    SeriesJob(
-            SeriesWorkers workers,
-            SeriesContext context,
-            List<KeyRange> keys,
-            int ownerId,
-            SeriesWorkers.Call<R> call) {
-        this.ownerId = ownerId;
+    /** The attempts that were hedged while they advanced. */
+    private int slowAttemptCount;
+
+    SeriesJob(SeriesWorkers workers, SeriesTask task, SeriesWorkers.Call<R> call) {
         this.workers = workers;
-        this.context = context;
-        this.keys = keys;
+        this.task = task;
         this.call = call;
         losses = new WorkerLosses(workers.getMembership());
     }
@@ -86,8 +90,9 @@ final class SeriesJob<R> implements Job {
         try {
             losses.checkSpareWorker();
             // Without another worker, the task is offered again when a straggler ends.
+            int ownerId = slowAttemptCount == 0 ? task.ownerId() : Attempt.NO_WORKER;
             return workers
-                    .assignWorker(context, keys, ownerId, runningWorkerIds, state.getAvoidedWorkerIds())
+                    .assignWorker(task, ownerId, runningWorkerIds, state.getAvoidedWorkerIds())
                     .map(SeriesAttempt::new)
                     .stream()
                     .toList();
@@ -104,6 +109,7 @@ final class SeriesJob<R> implements Job {
         private long activityNanos;
         private long answerNanos;
         private @Nullable Long marker;
+        private boolean isSlow;
         private volatile boolean wasWorkerReachable;
 
         SeriesAttempt(RowSource rows) {
@@ -140,6 +146,7 @@ final class SeriesJob<R> implements Job {
         @Override
         public void acceptResult(R response, long elapsedNanos) {
             result = response;
+            task.peerTimes().addAttempt(task.seriesCount(), elapsedNanos);
         }
 
         @Override
@@ -164,14 +171,37 @@ final class SeriesJob<R> implements Job {
                 activityNanos = elapsedNanos;
             }
             answerNanos = probe.state() == Future.State.SUCCESS ? elapsedNanos : answerNanos;
-            long intervalNanos = getWorkerId() == ownerId ? OWNER_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+            long intervalNanos = getWorkerId() == task.ownerId() ? OWNER_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
             if (probe.isDone() && elapsedNanos - probeNanos >= intervalNanos) {
                 probe = startActivityProbe().orElseThrow();
                 probeNanos = elapsedNanos;
             }
-            return getWorkerId() == ownerId
+            long stallNanos = getWorkerId() == task.ownerId()
                     ? Math.min(answerNanos + MAX_OWNER_SILENCE_NANOS, activityNanos + MAX_OWNER_IDLE_NANOS)
                     : activityNanos + MAX_IDLE_NANOS;
+            isSlow = elapsedNanos < stallNanos
+                    && elapsedNanos >= getSlowNanos()
+                    && workers.hasIdleWorker(runningWorkerIds);
+            return isSlow ? elapsedNanos : stallNanos;
+        }
+
+        @Override
+        public void markAsStraggler() {
+            slowAttemptCount += isSlow ? 1 : 0;
+        }
+
+        /** The task may be longer than its peers on every worker. */
+        @Override
+        public boolean isHedgeSpeculative() {
+            return isSlow;
+        }
+
+        private double getSlowNanos() {
+            PeerTimes peers = task.peerTimes();
+            return Math.pow(SLOW_BACKOFF_FACTOR, slowAttemptCount)
+                    * (peers.getCount() == 0
+                            ? UNCOMPARED_SLOW_NANOS
+                            : MIN_SLOW_NANOS + SLOWDOWN_FACTOR * peers.estimateNanos(task.seriesCount()));
         }
     }
 }

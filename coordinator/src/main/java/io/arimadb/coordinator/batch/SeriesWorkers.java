@@ -24,8 +24,10 @@ import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesServiceGrpc;
 import io.arimadb.rpc.scheduler.Attempt;
+import io.arimadb.rpc.scheduler.PeerTimes;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -75,13 +77,16 @@ public final class SeriesWorkers {
 
     /** Waits for a task that reads {@code keys}. Interruption cancels it. */
     public <R> R runTask(SeriesContext context, List<KeyRange> keys, Call<R> call) {
-        return runTask(context, keys, Attempt.NO_WORKER, call);
+        RowSource template = RowSource.newBuilder()
+                .addAllRanges(Lists.transform(keys, BlockMessages::toMessage))
+                .build();
+        return runTask(
+                new SeriesTask(context, new KeyRangeSet(keys), template, Attempt.NO_WORKER, new PeerTimes(), 1), call);
     }
 
-    /** As {@link #runTask(SeriesContext, List, Call)}, on {@code ownerId} however busy it is, unless it is slow or down. */
-    <R> R runTask(SeriesContext context, List<KeyRange> keys, int ownerId, Call<R> call) {
-        SeriesJob<R> job = new SeriesJob<>(this, context, keys, ownerId, call);
-        cluster.getScheduler().runJob(job, context.getRetryPolicy());
+    <R> R runTask(SeriesTask task, Call<R> call) {
+        SeriesJob<R> job = new SeriesJob<>(this, task, call);
+        cluster.getScheduler().runJob(job, task.context().getRetryPolicy());
         return job.getResult();
     }
 
@@ -89,14 +94,18 @@ public final class SeriesWorkers {
         return cluster.membership();
     }
 
+    /** Returns whether a healthy worker outside {@code excludedIds} has a core without a task of this instance. */
+    boolean hasIdleWorker(Set<Integer> excludedIds) {
+        WorkerSet workers = cluster.getWorkers();
+        return workers.getLiveWorkers().stream()
+                .anyMatch(worker ->
+                        !excludedIds.contains(worker.id()) && workers.isPreferred(worker.id()) && getLoad(worker) < 1);
+    }
+
     /** Returns nothing if all live workers are in {@code runningIds}. Throws {@code UNAVAILABLE} if the rows are unreachable. */
-    Optional<RowSource> assignWorker(
-            SeriesContext context,
-            List<KeyRange> ranges,
-            int ownerId,
-            Set<Integer> runningIds,
-            Set<Integer> avoidedIds) {
-        KeyRangeSet keys = new KeyRangeSet(ranges);
+    Optional<RowSource> assignWorker(SeriesTask task, int ownerId, Set<Integer> runningIds, Set<Integer> avoidedIds) {
+        SeriesContext context = task.context();
+        KeySet keys = task.keys();
         WorkerSet workers = cluster.getWorkers();
         if (!workers.isPreferred(ownerId) && workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, "the cluster has 0 live workers");
@@ -117,9 +126,8 @@ public final class SeriesWorkers {
                 .or(() -> chooseWorker(workers, replicaIds, ownerId, runningIds, avoidedIds));
         return workerId.map(id -> {
             BlockSources.Selection selection = sources.selectForReader(id, keys);
-            return RowSource.newBuilder()
+            return task.template().toBuilder()
                     .setQueueKey(context.getQueueKey())
-                    .addAllRanges(Lists.transform(ranges, BlockMessages::toMessage))
                     .addAllSources(selection.sources())
                     .setTombstones(selection.tombstones())
                     .setWorkerId(id)

@@ -8,6 +8,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.arimadb.storage.Tombstone;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,13 +77,13 @@ public final class SeriesBlockIndex {
     }
 
     /** Returns the blocks of any {@code table} that pass {@link TableSnapshot#createBlockFilter}, in the order of their ids. */
-    public static List<BlockEntry> listBlocks(TableSnapshot table, KeyRangeSet keys) {
+    public static List<BlockEntry> listBlocks(TableSnapshot table, KeySet keys) {
         Predicate<BlockEntry> filter = table.createBlockFilter(keys);
         if (!table.schema().hasSeriesColumn() || keys.isEmpty()) {
             return table.getBlocks().stream().filter(filter).toList();
         }
         List<KeyRange> ordinals =
-                table.schema().getKeyCodec().decodeOrdinals(keys.ranges()).ranges();
+                keys.decodeOrdinals(table.schema().getKeyCodec()).ranges();
         return of(table)
                 .selectBlocks(
                         (int) ordinals.getFirst().firstKey(),

@@ -11,6 +11,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
@@ -117,33 +118,24 @@ public record TableSnapshot(
     }
 
     /** Returns a filter that passes every block that stores one of {@code keys}, deleted or not. */
-    public Predicate<BlockEntry> createBlockFilter(KeyRangeSet keys) {
-        Supplier<KeyRangeSet> ordinals =
-                Suppliers.memoize(() -> schema.getKeyCodec().decodeOrdinals(keys.ranges()));
+    public Predicate<BlockEntry> createBlockFilter(KeySet keys) {
+        Supplier<KeyRangeSet> ordinals = Suppliers.memoize(() -> keys.decodeOrdinals(schema.getKeyCodec()));
         return block -> keys.overlaps(block.keyRange())
                 && (!block.hasOrdinals() || ordinals.get().overlaps(block.ordinals()));
     }
 
     /** Returns whether {@code block} can have a visible row with one of {@code keys}. */
-    public boolean canHaveRows(BlockEntry block, KeyRangeSet keys) {
-        for (KeyRange part : keys.intersect(block.keyRange())) {
-            if (!tombstones.deletesAll(part, block.commitOrder())) {
-                return true;
-            }
-        }
-        return false;
+    public boolean canHaveRows(BlockEntry block, KeySet keys) {
+        return !tombstones.deletesAll(keys, block.keyRange(), block.commitOrder());
     }
 
     /** Returns the tombstones that can delete any of {@code keys} from {@code blocks}. */
-    public Tombstones selectTombstones(Collection<BlockEntry> blocks, KeyRangeSet keys) {
-        List<KeyRange> parts = new KeyRangeSet(
-                        blocks.stream().map(BlockEntry::keyRange).toList())
-                .ranges().stream()
-                        .flatMap(range -> keys.intersect(range).stream())
-                        .toList();
+    public Tombstones selectTombstones(Collection<BlockEntry> blocks, KeySet keys) {
+        KeyRangeSet extents =
+                new KeyRangeSet(blocks.stream().map(BlockEntry::keyRange).toList());
         CommitOrder earliestOrder =
                 blocks.stream().map(BlockEntry::commitOrder).reduce(CommitOrder.LAST, Comparators::min);
-        return tombstones.select(new KeyRangeSet(parts), earliestOrder);
+        return tombstones.select(keys, extents, earliestOrder);
     }
 
     /**

@@ -3,7 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.base.Suppliers;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.TombstonesMessage;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.arimadb.storage.Tombstones;
 import java.util.Collection;
 import java.util.function.Supplier;
@@ -14,11 +14,11 @@ import java.util.function.Supplier;
  */
 public final class TombstoneSelector {
     private final TableSnapshot table;
-    private final KeyRangeSet keys;
+    private final KeySet keys;
     private final Supplier<TombstonesMessage> sharedMessage;
 
     /** Selects the tombstones that can delete any of {@code keys}. */
-    public TombstoneSelector(TableSnapshot table, KeyRangeSet keys) {
+    public TombstoneSelector(TableSnapshot table, KeySet keys) {
         this.table = table;
         this.keys = keys;
         sharedMessage =

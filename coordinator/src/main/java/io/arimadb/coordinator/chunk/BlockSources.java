@@ -17,6 +17,7 @@ import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +39,7 @@ public final class BlockSources {
 
     private final BlockLayout layout;
     private final TableSnapshot snapshot;
-    private final KeyRangeSet keys;
+    private final KeySet keys;
     private final WorkerSet workers;
     private final WorkerSet preferences;
     private final Map<List<Integer>, Group> blocksByReplicas = new LinkedHashMap<>();
@@ -73,12 +74,12 @@ public final class BlockSources {
      *
      * @param preferences its preferred workers are tried first
      */
-    public BlockSources(ChunkCluster cluster, BlockLayout layout, KeyRangeSet keys, WorkerSet preferences) {
+    public BlockSources(ChunkCluster cluster, BlockLayout layout, KeySet keys, WorkerSet preferences) {
         this(layout, keys, cluster.getWorkers(), preferences);
     }
 
     /** {@code workers} has all live workers. */
-    public BlockSources(BlockLayout layout, KeyRangeSet keys, WorkerSet workers, WorkerSet preferences) {
+    public BlockSources(BlockLayout layout, KeySet keys, WorkerSet workers, WorkerSet preferences) {
         this.preferences = preferences;
         this.layout = layout;
         this.snapshot = layout.table();
@@ -129,12 +130,12 @@ public final class BlockSources {
      * differ in their choice of other replicas and in the group that they start with, which spreads the load.
      * Neighbouring workers build neighbouring keys and choose alike, so a replica reads one contiguous part of a block.
      */
-    public Selection selectForReader(int readerId, KeyRangeSet ranges) {
+    public Selection selectForReader(int readerId, KeySet ranges) {
         return selectForReader(readerId, ranges, _ -> 1);
     }
 
-    /** As {@link #selectForReader(int, KeyRangeSet)}, where the replicas of a block share its readers in proportion to {@code weights}. */
-    public Selection selectForReader(int readerId, KeyRangeSet ranges, IntToDoubleFunction weights) {
+    /** As {@link #selectForReader(int, KeySet)}, where the replicas of a block share its readers in proportion to {@code weights}. */
+    public Selection selectForReader(int readerId, KeySet ranges, IntToDoubleFunction weights) {
         // The key range of a block that spans partitions overlaps those of all series, so only the index finds the few
         // that are needed.
         BlockSources candidates = snapshot.schema().hasSeriesColumn() && !ranges.equals(keys)
@@ -143,7 +144,7 @@ public final class BlockSources {
         return candidates.selectFromGroups(readerId, ranges, weights);
     }
 
-    private Selection selectFromGroups(int readerId, KeyRangeSet ranges, IntToDoubleFunction weights) {
+    private Selection selectFromGroups(int readerId, KeySet ranges, IntToDoubleFunction weights) {
         List<BlockSource> sources = new ArrayList<>();
         List<BlockEntry> selected = new ArrayList<>();
         // This runs for every batch of a sort, over all blocks of a load, which mostly has no tombstone.

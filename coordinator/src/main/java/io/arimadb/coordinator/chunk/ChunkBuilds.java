@@ -2,10 +2,11 @@ package io.arimadb.coordinator.chunk;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.rpc.proto.BuildChunksRequest;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.micrometer.core.instrument.Metrics;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -15,12 +16,15 @@ import java.util.stream.Stream;
 final class ChunkBuilds {
     private ChunkBuilds() {}
 
-    static KeyRangeSet getKeys(Collection<Chunk> chunks) {
-        List<KeyRange> keys = new ArrayList<>(ChunkDerivation.listKeys(chunks.stream()
+    /** {@code chunks} are of one table, so either all or none are derived. */
+    static KeySet getKeys(Collection<Chunk> chunks) {
+        List<DerivedChunk> derivations = chunks.stream()
                 .flatMap(chunk -> Stream.ofNullable(chunk.derivation))
-                .toList()));
-        chunks.stream().filter(chunk -> !chunk.isDerived()).forEach(chunk -> keys.add(chunk.interval));
-        return new KeyRangeSet(keys);
+                .map(ChunkDerivation::message)
+                .toList();
+        return derivations.isEmpty()
+                ? new KeyRangeSet(chunks.stream().map(chunk -> chunk.interval).toList())
+                : SeriesRanges.getKeys(derivations);
     }
 
     /** {@code chunks} may have repeats, since a job can have several items on one chunk. */

@@ -5,11 +5,8 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.arimadb.rpc.proto.DerivedChunk;
 import io.arimadb.rpc.search.SeriesRanges;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TimeRange;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /**
  * How a chunk derives from some series of a table that is keyed by series. Its interval is one of times or of positions, not of storage keys.
@@ -17,26 +14,19 @@ import java.util.stream.Collectors;
  * @param digest with the interval and the table's version, it determines the chunk's rows
  */
 public record ChunkDerivation(DerivedChunk message, ByteString digest) {
-    private static final int BYTES_PER_PIECE = 56;
+    private static final int BYTES_PER_PIECE = 64;
 
     public static ChunkDerivation of(DerivedChunk message) {
         // A commit can change the extents without changing the chunk's rows.
-        byte[] identity =
-                message.toBuilder().clearExtents().clearCopies().build().toByteArray();
+        byte[] identity = message.toBuilder()
+                .clearExtents()
+                .clearCopies()
+                .clearUsesCorners()
+                .build()
+                .toByteArray();
         return new ChunkDerivation(
                 message,
                 ByteString.copyFrom(Hashing.sha256().hashBytes(identity).asBytes(), 0, 16));
-    }
-
-    /** Returns the storage keys that all of {@code derivations} read. */
-    static List<KeyRange> listKeys(List<ChunkDerivation> derivations) {
-        return derivations.stream()
-                .map(ChunkDerivation::message)
-                .collect(Collectors.groupingBy(chunk -> List.of(chunk.getTimes(), chunk.getExtentsList())))
-                .values()
-                .stream()
-                .flatMap(chunks -> SeriesRanges.listRanges(chunks).stream())
-                .toList();
     }
 
     /** Returns the worker that probably has a copy of the chunk's series. */

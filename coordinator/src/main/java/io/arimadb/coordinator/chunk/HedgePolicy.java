@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.chunk;
 
 import io.arimadb.rpc.scheduler.JobState;
+import io.arimadb.rpc.scheduler.PeerTimes;
 import java.time.Duration;
 
 /**
@@ -28,17 +29,14 @@ final class HedgePolicy {
 
     private static final int MAX_DELAY_EXPONENT = 8;
 
-    /** The time of a tiny attempt is mostly overhead. Scaled to a large one, it would leave a stalled worker unhedged for hours. */
-    private static final long MAX_EXTRAPOLATION_NANOS = Duration.ofSeconds(10).toNanos();
-
     /** Many slow attempts usually mean a busy cluster. But several workers can also stall and still send heartbeats. */
     static final long WIDESPREAD_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
     private static final int WIDESPREAD_DELAY_FACTOR = 4;
 
-    private final Completions byRows = new Completions();
-    private final Completions bySpeed = new Completions();
-    private final Completions builds = new Completions();
+    private final PeerTimes byRows = new PeerTimes();
+    private final PeerTimes bySpeed = new PeerTimes();
+    private final PeerTimes builds = new PeerTimes();
 
     /** All rows are per core. Local rows are built from the worker's own blocks, and remote ones from its peers'. */
     record Work(long rowsPerCore, long localBuildRows, long remoteBuildRows, WorkerSpeeds.Estimate speed) {
@@ -48,28 +46,6 @@ final class HedgePolicy {
 
         private long getMaxBuildNanos() {
             return LOCAL_BUILD_NANOS_PER_ROW * localBuildRows + REMOTE_BUILD_NANOS_PER_ROW * remoteBuildRows;
-        }
-    }
-
-    /** Finished attempts, with their sizes in one unit. */
-    private static final class Completions {
-        int count;
-        double totalNanos;
-        double totalSize;
-
-        void addAttempt(double size, long elapsedNanos) {
-            count++;
-            totalNanos += elapsedNanos;
-            totalSize += size;
-        }
-
-        /** A small attempt is allowed the mean time, since part of it does not depend on the size. */
-        double estimateNanos(double size) {
-            if (count == 0) {
-                return 0;
-            }
-            double meanNanos = totalNanos / count;
-            return Math.clamp(totalNanos * size / (totalSize + 1), meanNanos, meanNanos + MAX_EXTRAPOLATION_NANOS);
         }
     }
 
@@ -91,7 +67,7 @@ final class HedgePolicy {
 
     /** Returns the time after which an attempt is a straggler. */
     long getDelayNanos(Work work, JobState state) {
-        int completedCount = byRows.count + builds.count;
+        int completedCount = byRows.getCount() + builds.getCount();
         double delayNanos = completedCount == 0
                 ? UNCOMPARED_DELAY_NANOS + UNCOMPARED_NANOS_PER_ROW * work.rowsPerCore
                 : MINIMUM_DELAY_NANOS + getProcessingDelayNanos(work);
@@ -113,13 +89,13 @@ final class HedgePolicy {
     private double getBuildDelayNanos(Work work) {
         double maxDelayNanos =
                 SLOWDOWN_FACTOR * builds.estimateNanos(0) + TRANSFER_ALLOWANCE_NANOS + work.getMaxBuildNanos();
-        return builds.count == 0
+        return builds.getCount() == 0
                 ? maxDelayNanos
                 : Math.min(maxDelayNanos, SLOWDOWN_FACTOR * builds.estimateNanos((double) work.getMaxBuildNanos()));
     }
 
     private double getProcessingDelayNanos(Work work) {
-        if (byRows.count == 0) {
+        if (byRows.getCount() == 0) {
             // The time of an attempt with a build includes its processing.
             return work.includesBuild() ? 0 : SLOWDOWN_FACTOR * builds.estimateNanos(0);
         }

@@ -22,23 +22,27 @@ import io.arimadb.rpc.proto.KeyGrid;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.SeriesRanges;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.TimeRange;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the chunks of searches on tables that are keyed by series, and caches the plan of each version and selection. Thread-safe. */
 final class DerivedLayouts {
     /** A series' piece of a chunk, and a chunk's interval and derivation. */
-    private static final long BYTES_PER_SERIES = 56;
+    private static final long BYTES_PER_SERIES = 64;
 
     private static final long BYTES_PER_CHUNK = 512;
 
     private final ChunkCluster cluster;
     private final BudgetedCache cache;
+    private final SeriesBatches batches;
     private final SeriesExtents extents;
 
     /** @param options null for one series, whose chunks are those of all its rows */
@@ -52,7 +56,8 @@ final class DerivedLayouts {
     DerivedLayouts(ChunkCluster cluster, MemoryBudget budget, BudgetedCache cache) {
         this.cluster = cluster;
         this.cache = cache;
-        extents = new SeriesExtents(new SeriesBatches(cluster, budget), cache);
+        batches = new SeriesBatches(cluster, budget);
+        extents = new SeriesExtents(batches, cache);
     }
 
     /** See {@link SeriesExtents#trackChanges}. */
@@ -145,36 +150,35 @@ final class DerivedLayouts {
                         .toList();
     }
 
-    /** Counts the rows of a series in each of the ascending {@code timeIntervals}. The workers count only aligned intervals of keys. */
+    /** Counts the rows of a series in each of the ascending {@code timeIntervals}. */
     private long[] countRows(
             SeriesContext context, List<KeyRange> extents, int[] ordinals, List<KeyRange> timeIntervals) {
         TableSnapshot table = context.getSnapshot();
+        KeyCodec codec = table.schema().getKeyCodec();
+        boolean usesCorners = batches.usesCorners();
+        List<TimeRange> times =
+                Lists.transform(timeIntervals, range -> new TimeRange(range.firstKey(), range.lastKey()));
+        List<KeyRange> corners = new ArrayList<>();
         List<KeyGrid> grids = new ArrayList<>();
         List<Integer> intervalIndexes = new ArrayList<>();
-        for (int index = 0; index < timeIntervals.size(); index++) {
-            TimeRange times = new TimeRange(
-                    timeIntervals.get(index).firstKey(),
-                    timeIntervals.get(index).lastKey());
-            for (KeyRange keys :
-                    SeriesRanges.listRanges(table.schema().getKeyCodec(), extents, Ints.asList(ordinals), times)) {
-                for (long remainingCount = keys.lastKey() - keys.firstKey() + 1; remainingCount > 0; ) {
-                    long firstKey = keys.lastKey() - remainingCount + 1;
-                    int widthLog2 = Math.min(
-                            Long.numberOfTrailingZeros(firstKey), LongMath.log2(remainingCount, RoundingMode.FLOOR));
-                    grids.add(KeyGrid.newBuilder()
-                            .setFirstKey(firstKey)
-                            .setWidthLog2(widthLog2)
-                            .setIntervalCount(1)
-                            .build());
-                    intervalIndexes.add(index);
-                    remainingCount -= 1L << widthLog2;
+        for (int index = 0; index < times.size(); index++) {
+            SeriesKeys keys = SeriesKeys.of(codec, Ints.asList(ordinals), List.of(times.get(index)));
+            for (KeyRange range : SeriesRanges.listRanges(keys, extents, usesCorners)) {
+                if (usesCorners) {
+                    corners.add(range);
+                } else {
+                    addGrids(range, grids);
                 }
             }
+            intervalIndexes.addAll(Collections.nCopies(corners.size() + grids.size() - intervalIndexes.size(), index));
         }
+        KeyCounter counter = new KeyCounter(cluster, table, context.getQueueKey());
         long[] counts = cluster.getScheduler()
                 .callWithRetries(
                         context.getRetryPolicy(),
-                        () -> new KeyCounter(cluster, table, context.getQueueKey()).countKeys(grids));
+                        () -> usesCorners
+                                ? counter.countRectangles(SeriesKeys.of(codec, Ints.asList(ordinals), times), corners)
+                                : counter.countKeys(grids));
         long[] rowCounts = new long[timeIntervals.size()];
         for (int index = 0; index < counts.length; index++) {
             rowCounts[intervalIndexes.get(index)] += counts[index];
@@ -182,8 +186,24 @@ final class DerivedLayouts {
         return rowCounts;
     }
 
-    private static DerivedChunk.Builder createTemplate(TableSnapshot table) {
+    /** Divides {@code keys} into aligned intervals, since a grid can have no others. */
+    private static void addGrids(KeyRange keys, List<KeyGrid> grids) {
+        for (long remainingCount = keys.lastKey() - keys.firstKey() + 1; remainingCount > 0; ) {
+            long firstKey = keys.lastKey() - remainingCount + 1;
+            int widthLog2 =
+                    Math.min(Long.numberOfTrailingZeros(firstKey), LongMath.log2(remainingCount, RoundingMode.FLOOR));
+            grids.add(KeyGrid.newBuilder()
+                    .setFirstKey(firstKey)
+                    .setWidthLog2(widthLog2)
+                    .setIntervalCount(1)
+                    .build());
+            remainingCount -= 1L << widthLog2;
+        }
+    }
+
+    private DerivedChunk.Builder createTemplate(TableSnapshot table) {
         return DerivedChunk.newBuilder()
+                .setUsesCorners(batches.usesCorners())
                 .setKeyCodec(BlockMessages.toMessage(table.schema().getKeyCodec()))
                 .addAllExtents(Lists.transform(SeriesBlockIndex.of(table).getExtents(), BlockMessages::toMessage));
     }

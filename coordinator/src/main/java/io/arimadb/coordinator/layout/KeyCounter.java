@@ -2,11 +2,13 @@ package io.arimadb.coordinator.layout;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.BlockLayout;
 import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
@@ -16,6 +18,8 @@ import io.arimadb.rpc.proto.KeyGrid;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
+import io.arimadb.storage.SeriesKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,21 +69,37 @@ public record KeyCounter(ChunkCluster cluster, TableSnapshot snapshot, String qu
         }
         TableSnapshot uncounted =
                 snapshot.withManifest(snapshot.blocksById().minusAll(countedIds), snapshot.tombstones());
+        addRowCounts(
+                uncounted,
+                new KeyRangeSet(intervals),
+                CountKeysRequest.newBuilder().addAllGrids(grids).build(),
+                rowCounts);
+        return rowCounts;
+    }
+
+    /** Returns one count for each of {@code corners}, whose rectangles lie in {@code keys}. See {@link SeriesKeys#listCorners}. */
+    long[] countRectangles(SeriesKeys keys, List<KeyRange> corners) {
+        long[] rowCounts = new long[corners.size()];
+        CountKeysRequest template = CountKeysRequest.newBuilder()
+                .setCornerCodec(BlockMessages.toMessage(keys.codec()))
+                .addAllCorners(Lists.transform(corners, BlockMessages::toMessage))
+                .build();
+        addRowCounts(snapshot, keys, template, rowCounts);
+        return rowCounts;
+    }
+
+    private void addRowCounts(TableSnapshot table, KeySet keys, CountKeysRequest template, long[] rowCounts) {
         List<BlockSources.Selection> selections = new BlockSources(
-                        cluster,
-                        BlockLayout.of(uncounted, cluster.catalog().getLocalState()),
-                        new KeyRangeSet(intervals),
-                        cluster.getWorkers())
+                        cluster, BlockLayout.of(table, cluster.catalog().getLocalState()), keys, cluster.getWorkers())
                 .splitBetweenReplicas();
         List<CountKeysResponse> responses = cluster.getScheduler().mapConcurrently(selections, selection -> {
             BlockSource source = selection.sources().getFirst();
-            CountKeysRequest request = CountKeysRequest.newBuilder()
+            CountKeysRequest request = template.toBuilder()
                     .setQueueKey(queueKey)
-                    .addAllGrids(grids)
                     .addAllBlocks(source.getBlocksList())
                     .setTombstones(selection.tombstones())
                     .build();
-            long pageCount = Math.min(intervals.size(), PAGES_PER_BLOCK)
+            long pageCount = Math.min(rowCounts.length, PAGES_PER_BLOCK)
                     * source.getBlocksList().stream()
                             .mapToLong(BlockRun::getSequencesCount)
                             .sum();
@@ -96,6 +116,5 @@ public record KeyCounter(ChunkCluster cluster, TableSnapshot snapshot, String qu
                 rowCounts[i] += response.getRowCounts(i);
             }
         }
-        return rowCounts;
     }
 }

@@ -83,7 +83,7 @@ final class MergedPlanner {
                         .setFirstPosition(piece.firstPosition())
                         .setRowCount(piece.span().readingCount());
                 SeriesExtents.Extent extent = extents.get(piece.index());
-                chunk.getCopiesBuilder().addMinVersions(extent.version());
+                chunk.getCopiesBuilder().addMinVersions(extent.version()).addStoredRowCounts(extent.storedRowCount());
                 if (index == firstIndex
                         || piece.firstPosition() - range.firstKey() <= range.lastKey() - piece.firstPosition()) {
                     chunk.getCopiesBuilder().setOwnerWorkerId(extent.ownerId());

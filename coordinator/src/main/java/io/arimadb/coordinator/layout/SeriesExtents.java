@@ -49,12 +49,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeriesExtents {
     /** A description, with an error or a warning in some. */
-    static final long BYTES_PER_SERIES = 224;
+    static final long BYTES_PER_SERIES = 232;
 
     /** A task reads a series as a whole, and its rows must fit in one message. */
     private static final int MAX_ROW_COUNT = 1 << 22;
 
-    /** A task has a range of keys for each series and partition, unless its ordinals are consecutive. */
+    /** Before cluster version 3, a task has a range of keys for each series and partition, unless its ordinals are consecutive. */
     private static final int MAX_TASK_RANGE_COUNT = 1 << 16;
 
     private static final int MIN_TASK_SERIES_COUNT = 64;
@@ -72,13 +72,15 @@ final class SeriesExtents {
     private final long nonce = new SecureRandom().nextLong();
 
     /**
+     * @param storedRowCount the rows that a worker fetches, including those that are no readings
      * @param error null unless the row options refuse the series
      * @param version that at which the series was described
      * @param ownerId see {@link SeriesOwners}
      */
-    record Extent(SeriesSpan span, @Nullable AnalysisResponse error, long version, int ownerId) {
+    record Extent(
+            SeriesSpan span, long storedRowCount, @Nullable AnalysisResponse error, long version, int ownerId) {
         Extent withOwner(int workerId) {
-            return workerId == ownerId ? this : new Extent(span, error, version, workerId);
+            return workerId == ownerId ? this : new Extent(span, storedRowCount, error, version, workerId);
         }
     }
 
@@ -92,7 +94,7 @@ final class SeriesExtents {
         }
 
         long estimateRowCount(int ordinal, long meanRowCount) {
-            return findExtent(ordinal) instanceof Extent extent ? extent.span.readingCount() : meanRowCount;
+            return findExtent(ordinal) instanceof Extent extent ? extent.storedRowCount : meanRowCount;
         }
 
         long sumBytes() {
@@ -218,8 +220,9 @@ final class SeriesExtents {
         long partitionCount = SeriesBlockIndex.of(table).getExtents().stream()
                 .mapToLong(keys -> codec.getPartition(keys.lastKey()) - codec.getPartition(keys.firstKey()) + 1)
                 .sum();
-        int taskSize =
-                Math.clamp(MAX_TASK_RANGE_COUNT / (partitionCount + 1), MIN_TASK_SERIES_COUNT, MAX_TASK_SERIES_COUNT);
+        int taskSize = batches.usesCorners()
+                ? MAX_TASK_SERIES_COUNT
+                : Math.clamp(MAX_TASK_RANGE_COUNT / (partitionCount + 1), MIN_TASK_SERIES_COUNT, MAX_TASK_SERIES_COUNT);
         List<Map.Entry<Integer, List<SeriesItem>>> tasks = new ArrayList<>();
         for (int ownerId : itemsByOwner.keySet()) {
             Lists.partition(itemsByOwner.get(ownerId), taskSize).forEach(items -> tasks.add(Map.entry(ownerId, items)));
@@ -258,6 +261,7 @@ final class SeriesExtents {
                         extent.getWarning(),
                         extent.hasCalendar() ? CALENDARS.intern(GridMessages.toGrid(extent.getCalendar())) : null,
                         extent.getLastTime()),
+                result.getRowCount(),
                 result.hasAnalysis() ? result.getAnalysis() : null,
                 table.version(),
                 ownerId);

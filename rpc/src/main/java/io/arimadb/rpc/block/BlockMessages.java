@@ -20,6 +20,7 @@ import io.arimadb.storage.KeyBounds;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.arimadb.storage.RankRange;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
@@ -202,7 +203,7 @@ public final class BlockMessages {
     }
 
     /** Returns those of {@code sources} that can have one of {@code keys}. */
-    public static List<BlockSource> selectSources(List<BlockSource> sources, KeyRangeSet keys) {
+    public static List<BlockSource> selectSources(List<BlockSource> sources, KeySet keys) {
         return sources.stream()
                 .filter(source -> source.getKeyRangesCount() == 0
                         ? !keys.isEmpty()

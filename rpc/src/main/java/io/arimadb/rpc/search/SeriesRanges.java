@@ -6,45 +6,52 @@ import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 
 /** The storage keys of series in a table that is keyed by series. */
 public final class SeriesRanges {
     private SeriesRanges() {}
 
-    /** Returns ascending ranges, each in one partition, with exactly the keys in {@code extents} that {@code ordinals} have at {@code times}. */
-    public static List<KeyRange> listRanges(
-            KeyCodec codec, List<KeyRange> extents, Collection<Integer> ordinals, TimeRange times) {
-        List<KeyRange> ranges = new ArrayList<>();
-        for (KeyRange run : new KeyRangeSet(ordinals.stream()
-                        .map(ordinal -> new KeyRange(ordinal, ordinal))
-                        .toList())
-                .ranges()) {
-            extents.forEach(extent ->
-                    ranges.addAll(codec.encodeSeries((int) run.firstKey(), (int) run.lastKey(), times, extent)));
+    /**
+     * Returns the ranges by which a request names {@code keys}. Before cluster version 3, workers accept no corners, so they are the keys in {@code extents},
+     * ascending and each in one partition.
+     */
+    public static List<KeyRange> listRanges(SeriesKeys keys, List<KeyRange> extents, boolean usesCorners) {
+        if (usesCorners) {
+            return keys.listCorners();
         }
-        ranges.sort(Comparator.comparingLong(KeyRange::firstKey));
+        List<KeyRange> ranges = new ArrayList<>();
+        for (KeyRange extent : extents) {
+            for (KeyRange range = keys.findFirstRange(extent);
+                    range != null;
+                    range = keys.findRangeAfter(range.lastKey(), extent)) {
+                ranges.add(range);
+            }
+        }
         return ranges;
     }
 
-    /** Returns the keys that {@code chunks} read. They differ only in their pieces. */
-    public static List<KeyRange> listRanges(List<DerivedChunk> chunks) {
-        DerivedChunk first = chunks.getFirst();
-        return listRanges(
-                BlockMessages.fromMessage(first.getKeyCodec()),
-                Lists.transform(first.getExtentsList(), BlockMessages::fromMessage),
+    /** Returns whole partitions that hold all rows of the series of {@code source}. */
+    public static List<KeyRange> listExtents(RowSource source, KeyCodec codec) {
+        return codec.coverPartitions(Lists.transform(source.getRangesList(), BlockMessages::fromMessage));
+    }
+
+    /** Returns the keys of all series of {@code chunks}, which are of one table, at all their times. */
+    public static SeriesKeys getKeys(List<DerivedChunk> chunks) {
+        return SeriesKeys.of(
+                BlockMessages.fromMessage(chunks.getFirst().getKeyCodec()),
                 chunks.stream()
                         .flatMap(chunk -> chunk.getPiecesList().stream())
                         .map(DerivedChunk.Piece::getOrdinal)
                         .toList(),
-                getTimes(first));
+                Lists.transform(chunks, SeriesRanges::getTimes));
     }
 
     public static TimeRange getTimes(DerivedChunk chunk) {

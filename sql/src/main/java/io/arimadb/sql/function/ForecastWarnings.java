@@ -3,10 +3,8 @@ package io.arimadb.sql.function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.RangeMap;
-import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.Forecast;
@@ -16,8 +14,8 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.rpc.search.SeriesRanges;
-import io.arimadb.storage.KeyCodec;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.sql.query.plan.KeySelection;
+import io.arimadb.storage.RankRange;
 import io.arimadb.storage.TimeRange;
 import java.util.Arrays;
 import java.util.List;
@@ -133,27 +131,23 @@ final class ForecastWarnings {
         return fit.request().series().selection().resolveOnlySeries(table);
     }
 
+    /** Asks the workers only if a block reaches into {@code times}. */
     private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, TimeRange times) {
-        KeyCodec codec = table.schema().getKeyCodec();
-        List<KeyRange> ranges = codec.isPacked()
-                ? SeriesRanges.listRanges(
-                        codec,
-                        SeriesBlockIndex.of(table).getExtents(),
-                        Ints.asList(getSelection(table, fit).listOrdinals(table)),
-                        times)
-                : codec.encodeRange(times).ranges();
-        return ranges.stream()
-                .mapToLong(keys -> countNullsInKeyRange(tables, table, fit, keys))
-                .sum();
-    }
-
-    /** Asks the workers only if a block reaches into {@code range}. */
-    private static long countNullsInKeyRange(ReadView tables, TableSnapshot table, FitRow fit, KeyRange range) {
-        if (table.getBlocks().stream().noneMatch(block -> block.keyRange().overlaps(range))) {
+        KeySelection selection = table.schema().hasSeriesColumn()
+                ? KeySelection.selectSeries(
+                        table,
+                        Arrays.stream(getSelection(table, fit).listOrdinals(table))
+                                .sorted()
+                                .mapToObj(ordinal -> new RankRange(ordinal, ordinal))
+                                .toList(),
+                        List.of(times))
+                : KeySelection.selectTimes(table.schema(), List.of(times));
+        if (table.getBlocks().stream().noneMatch(block -> selection.keys().overlaps(block.keyRange()))) {
             return 0;
         }
         int columnIndex = table.schema().getColumnIndex(fit.request().series().valueColumn());
-        Aggregates aggregates = tables.aggregateRows(table.name(), range, List.of(columnIndex));
+        Aggregates aggregates =
+                tables.aggregateRows(table.name(), selection.keys(), selection.filters(), List.of(columnIndex));
         return aggregates.rowCount() - aggregates.columns().getFirst().valueCount();
     }
 }

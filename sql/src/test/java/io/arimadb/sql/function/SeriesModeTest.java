@@ -96,6 +96,15 @@ class SeriesModeTest extends KeyedTableTestBase {
     }
 
     @Test
+    void concatenatesSeriesWithPartitionsOfOnlyNulls() throws SQLException {
+        insertMeters("true");
+        execute(
+                "UPDATE t SET value = NULL WHERE meter_id = 'c' OR meter_id = 'b' AND ts BETWEEN '2024-01-02' AND '2024-02-25'");
+
+        assertMatchesNumberedRows(", on_gap => 'consecutive'", "value IS NOT NULL");
+    }
+
+    @Test
     void keepsTheGapsInsideASeries() throws SQLException {
         insertMeters("i % 400 <> 33");
         mergeTable(

@@ -6,6 +6,7 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
@@ -52,6 +53,17 @@ public final class BlockReader {
             index = skipRanges(ranges, index + 1, key);
         }
         return selected.isEmpty() ? KeyRangeSet.EMPTY : new KeyRangeSet(selected);
+    }
+
+    /** Passes, in key order, the ranges of {@code keys} in which the block has a row, even a deleted one. It skips the others by a search. */
+    public void forEachRangeWithRows(Block block, KeySet keys, Consumer<KeyRange> consumer) {
+        for (KeyRange range = keys.findFirstRange(block.getKeyRange()); range != null; ) {
+            long key = findKeyFrom(block, range);
+            if (key <= range.lastKey()) {
+                consumer.accept(range);
+            }
+            range = keys.findRangeAfter(key <= range.lastKey() ? range.lastKey() : key - 1, block.getKeyRange());
+        }
     }
 
     /** Returns the block's first key after {@code range} if it has none in it. Otherwise returns a key of the range. They must overlap. */

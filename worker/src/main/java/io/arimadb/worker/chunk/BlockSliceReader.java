@@ -17,11 +17,15 @@ import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.CountKeysResponse;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
+import io.arimadb.rpc.proto.KeyCodecMessage;
+import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
+import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockReader;
@@ -35,7 +39,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
@@ -49,6 +55,9 @@ final class BlockSliceReader {
 
     /** The growing buffer, and the response. */
     private static final int HEAP_BYTES_PER_SLICE_BYTE = 3;
+
+    /** The frame headers of a slice, which exceed its rows if a series has few in a partition. */
+    private static final int HEADER_BYTES_PER_SLICE = 48;
 
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(5);
 
@@ -65,18 +74,35 @@ final class BlockSliceReader {
     }
 
     CountKeysResponse countKeys(CountKeysRequest request) {
-        List<KeyRange> intervals = ChunkMessages.listIntervals(request.getGridsList());
+        List<KeyRange> intervals = request.hasCornerCodec()
+                ? toRanges(request.getCornersList())
+                : ChunkMessages.listIntervals(request.getGridsList());
         KeyRangeSet keys = new KeyRangeSet(intervals);
+        List<SeriesKeys> rectangles =
+                request.hasCornerCodec() ? toRectangles(request.getCornerCodec(), intervals) : List.of();
         AtomicLongArray rowCounts = new AtomicLongArray(intervals.size());
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         List<Callable<SourceBlock>> tasks = Lists.transform(listBlocks(request.getBlocksList()), source -> () -> {
             Block block = blockOpener.apply(source.id);
             try (Scratch scratch = Scratch.acquireForReading()) {
-                KeyRangeSet usedKeys = scratch.reader().selectRangesWithRows(block, keys);
-                if (!usedKeys.isEmpty()) {
+                BlockReader reader = scratch.reader();
+                KeyRangeSet usedKeys = reader.selectRangesWithRows(block, keys);
+                if (usedKeys.isEmpty()) {
+                    return source;
+                }
+                KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
+                if (!request.hasCornerCodec()) {
                     prefetchPages(block, usedKeys);
-                    KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
-                    scratch.reader().addRowCounts(block, intervals, deletedKeys, rowCounts);
+                    reader.addRowCounts(block, intervals, deletedKeys, rowCounts);
+                }
+                for (int i = 0; i < rectangles.size(); i++) {
+                    int index = i;
+                    if (intervals.get(index).overlaps(block.getKeyRange())) {
+                        reader.forEachRangeWithRows(
+                                block,
+                                rectangles.get(index),
+                                range -> rowCounts.addAndGet(index, reader.countRows(block, range, deletedKeys)));
+                    }
                 }
             }
             return source;
@@ -131,7 +157,7 @@ final class BlockSliceReader {
         return executor.call(queueKey, () -> {
             try (var memory = new RewriteMemory(budget, budget.openReservation("(sent texts)", "sending rows"));
                     Scratch scratch = Scratch.acquireForReading()) {
-                return sliceBlocks(request, selection.blocks, lease, memory, scratch);
+                return sliceBlocks(request, selection, lease, memory, scratch);
             }
         });
     }
@@ -148,7 +174,10 @@ final class BlockSliceReader {
 
     /** Returns the blocks that have a row in the ranges. Of a load that is shuffled in runs, most have none. */
     private Selection selectBlocks(FetchRowsRequest request) {
-        KeyRangeSet keys = new KeyRangeSet(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
+        List<KeyRange> ranges = toRanges(request.getRangesList());
+        KeyRangeSet keys = new KeyRangeSet(ranges);
+        List<SeriesKeys> rectangles =
+                request.hasCornerCodec() ? toRectangles(request.getCornerCodec(), ranges) : List.of();
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
         List<SelectedBlock> blocks = new ArrayList<>();
         long byteCount = 0;
@@ -156,36 +185,54 @@ final class BlockSliceReader {
             for (SourceBlock source : listBlocks(request.getBlocksList())) {
                 Block block = blockOpener.apply(source.id);
                 KeyRangeSet usedKeys = scratch.reader().selectRangesWithRows(block, keys);
-                for (KeyRange range : usedKeys.ranges()) {
-                    byteCount += block.sumPageBytes(range, columnIndexes);
-                }
-                if (!usedKeys.isEmpty()) {
-                    blocks.add(new SelectedBlock(source, usedKeys));
+                long blockByteCount = request.hasCornerCodec() && !usedKeys.isEmpty()
+                        ? prefetchRectangles(block, rectangles, columnIndexes, scratch.reader())
+                        : usedKeys.ranges().stream()
+                                .mapToLong(range -> block.sumPageBytes(range, columnIndexes))
+                                .sum();
+                if (blockByteCount > 0) {
+                    blocks.add(new SelectedBlock(source, block.getKeyRange().firstKey(), usedKeys));
+                    byteCount += blockByteCount;
                 }
             }
         }
-        return new Selection(blocks, byteCount);
+        if (request.hasCornerCodec()) {
+            // The slices of a clustered table then need no sort.
+            blocks.sort(Comparator.comparingLong(SelectedBlock::firstKey));
+        }
+        return new Selection(ranges, rectangles, blocks, byteCount);
+    }
+
+    /** Returns a bound of the size of the slices of {@code rectangles}. Many of them can share a page. */
+    private static long prefetchRectangles(
+            Block block, List<SeriesKeys> rectangles, int[] columnIndexes, BlockReader reader) {
+        LongSummaryStatistics pageBytes = new LongSummaryStatistics();
+        for (SeriesKeys rectangle : rectangles) {
+            reader.forEachRangeWithRows(block, rectangle, range -> {
+                block.prefetchPages(range, columnIndexes);
+                pageBytes.accept(block.sumPageBytes(range, columnIndexes));
+            });
+        }
+        return Math.min(pageBytes.getSum(), block.getByteCount()) + HEADER_BYTES_PER_SLICE * pageBytes.getCount();
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
     private FetchRowsResponse sliceBlocks(
-            FetchRowsRequest request,
-            List<SelectedBlock> blocks,
-            BufferLease lease,
-            RewriteMemory memory,
-            Scratch scratch)
+            FetchRowsRequest request, Selection selection, BufferLease lease, RewriteMemory memory, Scratch scratch)
             throws IOException {
-        List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
+        List<KeyRange> ranges = selection.ranges;
         ListMultimap<Integer, InputStream> slicesByRange = ArrayListMultimap.create();
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
         int[] byteCounts = new int[ranges.size()];
         ByteWriter output = scratch.output();
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
-        for (SelectedBlock selected : blocks) {
+        for (SelectedBlock selected : selection.blocks) {
             SourceBlock source = selected.source;
             Block block = blockOpener.apply(source.id);
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
-            prefetchPages(block, selected.keys, columnIndexes);
+            if (!request.hasCornerCodec()) {
+                prefetchPages(block, selected.keys, columnIndexes);
+            }
             // The send queue has bounded the other columns by the size of their pages.
             boolean hasText = Arrays.stream(columnIndexes)
                     .anyMatch(index -> block.getColumnTypes().get(index).isStoredAsText());
@@ -195,13 +242,19 @@ final class BlockSliceReader {
                     memory.addBytes(HEAP_BYTES_PER_SLICE_BYTE * byteCount);
                 }
             };
+            Consumer<KeyRange> writer = range ->
+                    scratch.reader().writeSlices(block, columnIndexes, range, deletedKeys, output, sliceListener);
             KeyRange blockKeys = block.getKeyRange();
             for (int i = 0; i < ranges.size(); i++) {
                 if (!ranges.get(i).overlaps(blockKeys) || !selected.keys.overlaps(ranges.get(i))) {
                     continue;
                 }
                 int offset = output.size();
-                scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output, sliceListener);
+                if (request.hasCornerCodec()) {
+                    scratch.reader().forEachRangeWithRows(block, selection.rectangles.get(i), writer);
+                } else {
+                    writer.accept(ranges.get(i));
+                }
                 if (output.size() > offset) {
                     slicesByRange.put(i, new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
                     byteCounts[i] += output.size() - offset;
@@ -233,6 +286,17 @@ final class BlockSliceReader {
         keys.ranges().forEach(range -> block.prefetchPages(range, columnIndexes));
     }
 
+    private static List<KeyRange> toRanges(List<KeyRangeMessage> messages) {
+        return List.copyOf(Lists.transform(messages, BlockMessages::fromMessage));
+    }
+
+    private static List<SeriesKeys> toRectangles(KeyCodecMessage message, List<KeyRange> corners) {
+        KeyCodec codec = BlockMessages.fromMessage(message);
+        return corners.stream()
+                .map(range -> SeriesKeys.fromCorners(codec, range))
+                .toList();
+    }
+
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {
         List<SourceBlock> blocks = new ArrayList<>();
         for (BlockRun run : runs) {
@@ -247,8 +311,12 @@ final class BlockSliceReader {
     private record SourceBlock(BlockId id, CommitOrder order) {}
 
     /** {@code keys} are the requested ranges in which the block has rows. */
-    private record SelectedBlock(SourceBlock source, KeyRangeSet keys) {}
+    private record SelectedBlock(SourceBlock source, long firstKey, KeyRangeSet keys) {}
 
-    /** Slices are about as large as their pages, unless deletions make them repeat a page's texts. */
-    private record Selection(List<SelectedBlock> blocks, long pageBytes) {}
+    /**
+     * @param rectangles one for each of {@code ranges} if those are corners, and otherwise none
+     * @param pageBytes slices are about as large as their pages, unless deletions make them repeat a page's texts
+     */
+    private record Selection(
+            List<KeyRange> ranges, List<SeriesKeys> rectangles, List<SelectedBlock> blocks, long pageBytes) {}
 }

@@ -1,16 +1,8 @@
 package io.arimadb.worker.chunk;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
-import io.arimadb.model.Order;
-import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.plan.PlannedReadings;
-import io.arimadb.model.readings.KeyRuns;
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BuildChunksRequest;
@@ -19,11 +11,10 @@ import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.DerivedChunk;
 import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.rpc.proto.RowSource;
-import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.CommitOrder;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
+import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.Tombstones;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Builds the chunks that derive from a table that is keyed by series, and leaves the others to another builder. */
 record DerivedChunks(
@@ -52,10 +44,13 @@ record DerivedChunks(
         for (List<Build> alike : builds.stream()
                 .collect(Collectors.groupingBy(Build::getGroupKey))
                 .values()) {
+            SeriesCopies.Selection selection = createSelection(request, tombstones, alike);
             reader.getCopies()
                     .mapGroups(
                             alike,
-                            Build::sumRowCounts,
+                            build -> build.listItems().stream()
+                                    .mapToLong(selection::estimateBytes)
+                                    .sum(),
                             group -> Map.entry(group.getFirst().chunk.getId(), buildGroup(request, tombstones, group)))
                     .forEach(entry -> byteCounts.put(entry.getKey(), entry.getValue()));
         }
@@ -65,21 +60,30 @@ record DerivedChunks(
                 .build();
     }
 
-    private record Build(PlannedChunk chunk, DerivedChunk derivation) {
+    record Build(PlannedChunk chunk, DerivedChunk derivation) {
         /** Chunks with equal keys can be read together. */
         List<Object> getGroupKey() {
             return List.of(
                     derivation.hasRowOptions(),
                     derivation.hasRowOptions() ? derivation.getTimes() : true,
                     derivation.getExtentsList(),
+                    derivation.getUsesCorners(),
                     derivation.getCopies().getSnapshot(),
                     derivation.getCopies().getOwnerWorkerId());
         }
 
-        long sumRowCounts() {
-            return derivation.getPiecesList().stream()
-                    .mapToLong(DerivedChunk.Piece::getRowCount)
-                    .sum();
+        /** Returns one for each piece. */
+        List<SeriesCopies.Item> listItems() {
+            DerivedChunk.Copies copies = derivation.getCopies();
+            return IntStream.range(0, derivation.getPiecesCount())
+                    .mapToObj(index -> new SeriesCopies.Item(
+                            derivation.getPieces(index).getOrdinal(),
+                            copies.getStoredRowCountsCount() > 0
+                                    ? copies.getStoredRowCounts(index)
+                                    : derivation.getPieces(index).getRowCount(),
+                            derivation.hasCopies() ? copies.getMinVersions(index) : 0,
+                            Long.MAX_VALUE))
+                    .toList();
         }
     }
 
@@ -91,45 +95,30 @@ record DerivedChunks(
                     .sum();
         }
         Map<Integer, SeriesCopies.Item> items = new LinkedHashMap<>();
-        for (Build build : group) {
-            DerivedChunk derivation = build.derivation;
-            for (int index = 0; index < derivation.getPiecesCount(); index++) {
-                DerivedChunk.Piece piece = derivation.getPieces(index);
-                long minVersion =
-                        derivation.hasCopies() ? derivation.getCopies().getMinVersions(index) : 0;
-                items.put(
-                        piece.getOrdinal(),
-                        new SeriesCopies.Item(piece.getOrdinal(), piece.getRowCount(), minVersion, Long.MAX_VALUE));
-            }
-        }
-        DerivedChunk first = group.getFirst().derivation;
-        SeriesCopies.Selection selection = new SeriesCopies.Selection(
-                createSource(request, tombstones, listKeys(group)),
-                BlockMessages.fromMessage(first.getKeyCodec()),
-                List.copyOf(Lists.transform(first.getExtentsList(), BlockMessages::fromMessage)),
-                SeriesRanges.getTimes(first),
-                group.getFirst().chunk.getId().getColumnIndex(),
-                first.hasCopies() ? first.getCopies().getSnapshot() : null);
+        group.forEach(build -> build.listItems().forEach(item -> items.put(item.ordinal(), item)));
         // The copies for second copies of chunks would evict those that the next search reads.
-        boolean isOwner = first.getCopies().getOwnerWorkerId() == request.getWorkerId();
-        return reader.getCopies().readSeries(selection, List.copyOf(items.values()), isOwner, rows -> {
-            SeriesCopy.Codec decoder = new SeriesCopy.Codec();
-            double[] values = new double
-                    [group.stream()
-                            .mapToInt(build -> build.chunk.getStoredRowCount())
-                            .max()
-                            .orElseThrow()];
-            for (Build build : group) {
-                storeMergedChunk(build.chunk, build.derivation, rows, decoder, values);
-            }
-            return rows.fetchedByteCount();
-        });
+        boolean isOwner = group.getFirst().derivation.getCopies().getOwnerWorkerId() == request.getWorkerId();
+        MergedChunkWriter writer = new MergedChunkWriter(store, group);
+        return reader
+                .getCopies()
+                .readInParts(
+                        createSelection(request, tombstones, group),
+                        List.copyOf(items.values()),
+                        isOwner,
+                        writer.estimateBytes(),
+                        rows -> {
+                            writer.addSeries(rows);
+                            return rows.fetchedByteCount();
+                        })
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     /** Builds a chunk of one series' times, and returns the bytes that came from other workers. */
     private long buildSeriesChunk(BuildChunksRequest request, Tombstones tombstones, Build build) {
-        KeyRangeSet keys = listKeys(List.of(build));
-        RowSource source = createSource(request, tombstones, keys);
+        SeriesKeys keys = SeriesRanges.getKeys(List.of(build.derivation));
+        RowSource source = createSelection(request, tombstones, List.of(build)).source();
         DerivedChunk.Piece piece = build.derivation.getPieces(0);
         try (MemoryBudget.Reservation _ =
                 reader.reserveMemory(source, 2 * ReadingsReader.BYTES_PER_ROW * piece.getRowCount())) {
@@ -146,63 +135,31 @@ record DerivedChunks(
         }
     }
 
-    private static KeyRangeSet listKeys(List<Build> builds) {
-        return new KeyRangeSet(SeriesRanges.listRanges(Lists.transform(builds, Build::derivation)));
+    /** {@code builds} have one group key. */
+    private static SeriesCopies.Selection createSelection(
+            BuildChunksRequest request, Tombstones tombstones, List<Build> builds) {
+        DerivedChunk first = builds.getFirst().derivation;
+        SeriesKeys keys = SeriesRanges.getKeys(Lists.transform(builds, Build::derivation));
+        RowSource.Builder source =
+                createSource(request, tombstones, keys).toBuilder().addAllRanges(first.getExtentsList());
+        if (first.getUsesCorners()) {
+            source.setCornerCodec(first.getKeyCodec());
+        }
+        return new SeriesCopies.Selection(
+                source.build(),
+                keys.codec(),
+                List.copyOf(Lists.transform(first.getExtentsList(), BlockMessages::fromMessage)),
+                SeriesRanges.getTimes(first),
+                builds.getFirst().chunk.getId().getColumnIndex(),
+                first.hasCopies() ? first.getCopies().getSnapshot() : null);
     }
 
-    static RowSource createSource(BuildChunksRequest request, Tombstones tombstones, KeyRangeSet keys) {
+    static RowSource createSource(BuildChunksRequest request, Tombstones tombstones, KeySet keys) {
         return RowSource.newBuilder()
                 .setQueueKey(request.getQueueKey())
                 .addAllSources(request.getSourcesList())
                 .setWorkerId(request.getWorkerId())
                 .setTombstones(BlockMessages.toMessage(tombstones.select(keys, CommitOrder.FIRST)))
                 .build();
-    }
-
-    private void storeMergedChunk(
-            PlannedChunk chunk,
-            DerivedChunk derivation,
-            SeriesCopies.Result rows,
-            SeriesCopy.Codec decoder,
-            double[] values) {
-        KeyRange interval = BlockMessages.fromMessage(chunk.getId().getInterval());
-        RowOptions options = SeriesMessages.toRowOptions(derivation.getRowOptions(), Order.of(0, 0, 0));
-        SeriesColumns columns = SeriesMessages.toColumns(derivation.getColumns());
-        KeyRuns.Builder positions = new KeyRuns.Builder(1);
-
-        int rowCount = 0;
-        for (DerivedChunk.Piece piece : derivation.getPiecesList()) {
-            SeriesCopy copy = rows.getCopy(piece.getOrdinal());
-            Readings readings = decoder.decodeReadings(copy);
-            KeyRuns runs = copy.findPositions(derivation.getRowOptions()).orElse(null);
-            if (runs == null) {
-                PlannedReadings planned = PlannedReadings.create(readings, options, columns);
-                readings = planned.readings();
-                runs = planned.listPositions();
-            }
-            checkState(
-                    readings.count() == piece.getRowCount(),
-                    "read %s readings of a series, expected %s",
-                    readings.count(),
-                    piece.getRowCount());
-            for (int run = 0; run < runs.firstKeys().length; run++) {
-                long runStart = piece.getFirstPosition() + runs.firstKeys()[run];
-                long start = Math.max(runStart, interval.firstKey());
-                long end =
-                        Math.min(runStart + runs.firstRows()[run + 1] - runs.firstRows()[run], interval.lastKey() + 1);
-                if (start < end) {
-                    positions.addRun(start, (int) (end - start));
-                    System.arraycopy(
-                            readings.values(), runs.firstRows()[run] + (int) (start - runStart), values, rowCount, (int)
-                                    (end - start));
-                    rowCount += (int) (end - start);
-                }
-            }
-        }
-        if (rowCount == 0) {
-            store.addChunk(chunk.getId(), new Readings(new long[0], values, 0));
-        } else {
-            store.addChunk(chunk.getId(), positions.build(), values);
-        }
     }
 }

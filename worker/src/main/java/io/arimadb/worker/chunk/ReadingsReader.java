@@ -8,10 +8,14 @@ import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeySet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
+import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.block.SliceDecoder;
 import io.arimadb.storage.codec.ByteReader;
 import java.util.HashMap;
@@ -54,7 +58,7 @@ public final class ReadingsReader {
      * @param expectedRowCounts has each ordinal of {@code keys}. A count that is too low costs a copy
      */
     public Result readSeries(
-            RowSource source, KeyRangeSet keys, KeyCodec codec, int columnIndex, Map<Integer, Long> expectedRowCounts) {
+            RowSource source, KeySet keys, KeyCodec codec, int columnIndex, Map<Integer, Long> expectedRowCounts) {
         return readSlices(source, keys, codec, List.of(columnIndex), SliceDecoder::decodeSlice, expectedRowCounts);
     }
 
@@ -75,14 +79,19 @@ public final class ReadingsReader {
 
     private Result readSlices(
             RowSource source,
-            KeyRangeSet keys,
+            KeySet keys,
             KeyCodec codec,
             List<Integer> columnIndexes,
             BiFunction<SliceDecoder, ByteReader, KeyValueBuffer> decoder,
             Map<Integer, Long> expectedRowCounts) {
+        List<KeyRange> keyRanges = switch (keys) {
+            case KeyRangeSet set -> set.ranges();
+            case SeriesKeys series ->
+                SeriesRanges.listRanges(series, SeriesRanges.listExtents(source, codec), source.hasCornerCodec());
+        };
         FetchRowsRequest template = createTemplate(source)
                 .addAllColumnIndexes(columnIndexes)
-                .addAllRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage))
+                .addAllRanges(Lists.transform(keyRanges, BlockMessages::toMessage))
                 .build();
         return exchange.callWithSlices(
                 template,
@@ -94,7 +103,9 @@ public final class ReadingsReader {
     }
 
     static FetchRowsRequest.Builder createTemplate(RowSource source) {
-        return FetchRowsRequest.newBuilder().setQueueKey(source.getQueueKey()).setTombstones(source.getTombstones());
+        FetchRowsRequest.Builder template =
+                FetchRowsRequest.newBuilder().setQueueKey(source.getQueueKey()).setTombstones(source.getTombstones());
+        return source.hasCornerCodec() ? template.setCornerCodec(source.getCornerCodec()) : template;
     }
 
     private static Result decodeSeries(

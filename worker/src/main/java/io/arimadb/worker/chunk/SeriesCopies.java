@@ -3,6 +3,7 @@ package io.arimadb.worker.chunk;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
@@ -21,6 +22,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
+import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
@@ -47,8 +49,14 @@ public final class SeriesCopies {
     /** The slices and the copy of an incompressible key and value. */
     private static final long BYTES_PER_ENCODED_ROW = 32;
 
+    /** The headers of the slice and of the segment that a series has in each partition with a row. */
+    private static final long BYTES_PER_PARTITION = 160;
+
+    /** The entries of a series in the request, the response and the maps. */
+    private static final long BYTES_PER_SERIES = 512;
+
     /** The slices of a group then fit in one response. */
-    private static final int MAX_GROUP_ROW_COUNT = 1 << 22;
+    private static final long MAX_GROUP_BYTES = BYTES_PER_ENCODED_ROW << 22;
 
     /** The most rows that are decoded and sorted at once. */
     private static final int MAX_SORTED_ROW_COUNT = 1 << 18;
@@ -71,12 +79,27 @@ public final class SeriesCopies {
             List<KeyRange> extents,
             TimeRange times,
             int columnIndex,
-            @Nullable SeriesSnapshotId snapshot) {}
+            @Nullable SeriesSnapshotId snapshot) {
+        /** Returns the memory of the slices and the copy of {@code item}. */
+        public long estimateBytes(Item item) {
+            return BYTES_PER_SERIES + estimateRowBytes(item);
+        }
+
+        private long estimateRowBytes(Item item) {
+            long partitionCount = extents.isEmpty()
+                    ? 0
+                    : 1
+                            + codec.getPartition(extents.getLast().lastKey())
+                            - codec.getPartition(extents.getFirst().firstKey());
+            return BYTES_PER_ENCODED_ROW * item.rowCount
+                    + BYTES_PER_PARTITION * Math.min(item.rowCount, partitionCount);
+        }
+    }
 
     /**
      * A series to read.
      *
-     * @param rowCount an estimate, which sizes the reservation
+     * @param rowCount an estimate of the stored rows, which sizes the reservation
      * @param minVersion a cached copy of this version or a later one has the snapshot's rows before {@code firstChangedPartition}
      * @param firstChangedPartition {@link Long#MAX_VALUE} if it has all of them
      */
@@ -145,16 +168,23 @@ public final class SeriesCopies {
      * Applies {@code task}, which calls {@link #readSeries}, to consecutive groups of {@code elements}, several at once. Each group
      * calls every source, so the groups are as large as the memory and the number of threads allow.
      */
-    public <E, R> List<R> mapGroups(List<E> elements, ToLongFunction<E> rowCounter, Function<List<E>, R> task) {
-        // One more than the threads, so that fetching overlaps decoding.
-        int concurrency = exchange.executor().getThreadCount() + 1;
-        long maxRowCount = Math.min(
-                Math.clamp(
-                        elements.stream().mapToLong(rowCounter).sum() / (concurrency - 1),
-                        MAX_SORTED_ROW_COUNT,
-                        MAX_GROUP_ROW_COUNT),
-                exchange.budget().getMaxShareBytes() / 4 * 3 / concurrency / BYTES_PER_ENCODED_ROW);
-        return TaskGroup.mapConcurrently(partitionByRows(elements, rowCounter, maxRowCount), concurrency, task);
+    public <E, R> List<R> mapGroups(List<E> elements, ToLongFunction<E> byteEstimator, Function<List<E>, R> task) {
+        long maxByteCount = Math.min(
+                Math.max(
+                        elements.stream().mapToLong(byteEstimator).sum() / (getConcurrency() - 1),
+                        BYTES_PER_ENCODED_ROW * MAX_SORTED_ROW_COUNT),
+                getMaxGroupBytes());
+        return TaskGroup.mapConcurrently(
+                partitionBySize(elements, byteEstimator, maxByteCount), getConcurrency(), task);
+    }
+
+    /** One more than the threads, so that fetching overlaps decoding. */
+    private int getConcurrency() {
+        return exchange.executor().getThreadCount() + 1;
+    }
+
+    private long getMaxGroupBytes() {
+        return Math.min(MAX_GROUP_BYTES, exchange.budget().getMaxShareBytes() / 4 * 3 / getConcurrency());
     }
 
     /**
@@ -163,9 +193,32 @@ public final class SeriesCopies {
      * @param storesCopies whether to cache the copies that were not complete
      */
     public <R> R readSeries(Selection selection, List<Item> items, boolean storesCopies, Function<Result, R> consumer) {
-        try (MemoryBudget.Reservation _ = reserveMemory(selection, items, findMaxRowCount(items))) {
-            Result result = fetchCopies(selection, items, storesCopies, _ -> {});
-            return exchange.executor().call(selection.source.getQueueKey(), () -> consumer.apply(result));
+        return readInParts(selection, items, storesCopies, 0, consumer).getFirst();
+    }
+
+    /**
+     * As {@link #readSeries}, for {@code items} that may exceed a group of {@link #mapGroups}. It applies {@code consumer} to consecutive parts of them in turn.
+     *
+     * @param consumerBytes the memory that {@code consumer} keeps between the parts
+     */
+    <R> List<R> readInParts(
+            Selection selection,
+            List<Item> items,
+            boolean storesCopies,
+            long consumerBytes,
+            Function<Result, R> consumer) {
+        List<List<Item>> parts = partitionBySize(items, selection::estimateBytes, getMaxGroupBytes());
+        long partBytes = parts.stream()
+                .mapToLong(part -> estimateBytes(selection, part, findMaxRowCount(part)))
+                .max()
+                .orElse(0);
+        try (MemoryBudget.Reservation _ = reserveMemory(selection, partBytes + consumerBytes)) {
+            List<R> results = new ArrayList<>();
+            for (List<Item> part : parts) {
+                Result result = fetchCopies(selection, part, storesCopies, _ -> {});
+                results.add(exchange.executor().call(selection.source.getQueueKey(), () -> consumer.apply(result)));
+            }
+            return results;
         }
     }
 
@@ -176,8 +229,9 @@ public final class SeriesCopies {
     public <R> Optional<R> tryReadSeries(
             Selection selection, List<Item> items, long maxRowCount, Function<Result, R> consumer) {
         long reservedRowCount = Math.min(maxRowCount, ESTIMATE_FACTOR * findMaxRowCount(items));
-        AtomicLong remainingBytes = new AtomicLong(BYTES_PER_ENCODED_ROW / 2 * sumRowCounts(items));
-        try (MemoryBudget.Reservation _ = reserveMemory(selection, items, reservedRowCount)) {
+        AtomicLong remainingBytes = new AtomicLong(
+                items.stream().mapToLong(selection::estimateRowBytes).sum() / 2);
+        try (MemoryBudget.Reservation _ = reserveMemory(selection, estimateBytes(selection, items, reservedRowCount))) {
             Result result = fetchCopies(selection, items, true, byteCount -> {
                 if (remainingBytes.addAndGet(-byteCount) < 0) {
                     throw new ArimadbException(ErrorCode.LIMIT_EXCEEDED, "the series exceed their estimated size");
@@ -196,13 +250,15 @@ public final class SeriesCopies {
         }
     }
 
-    /** {@code maxRowCount} bounds the rows of one series. */
-    private MemoryBudget.Reservation reserveMemory(Selection selection, List<Item> items, long maxRowCount) {
+    private MemoryBudget.Reservation reserveMemory(Selection selection, long byteCount) {
         return exchange.reserveMemory(
-                ReadingsReader.createTemplate(selection.source).build(),
-                BYTES_PER_ENCODED_ROW * sumRowCounts(items)
-                        + (BYTES_PER_LONE_ROW - BYTES_PER_ENCODED_ROW)
-                                * Math.max(chooseSortedRowCount(items), maxRowCount));
+                ReadingsReader.createTemplate(selection.source).build(), byteCount);
+    }
+
+    /** {@code maxRowCount} bounds the rows of one series. */
+    private static long estimateBytes(Selection selection, List<Item> items, long maxRowCount) {
+        return items.stream().mapToLong(selection::estimateBytes).sum()
+                + (BYTES_PER_LONE_ROW - BYTES_PER_ENCODED_ROW) * Math.max(chooseSortedRowCount(items), maxRowCount);
     }
 
     private static long sumRowCounts(List<Item> items) {
@@ -220,7 +276,7 @@ public final class SeriesCopies {
     private Result fetchCopies(Selection selection, List<Item> items, boolean storesCopies, LongConsumer sizeListener) {
         Map<Integer, Prefix> prefixes = new HashMap<>();
         items.forEach(item -> prefixes.put(item.ordinal, findPrefix(selection, item)));
-        List<KeyRange> ranges = listMissingKeys(selection, prefixes);
+        List<KeyRange> ranges = listMissingKeys(selection, items, prefixes);
         List<BlockSource> sources =
                 BlockMessages.selectSources(selection.source.getSourcesList(), new KeyRangeSet(ranges));
         FetchRowsRequest template = ReadingsReader.createTemplate(selection.source)
@@ -259,32 +315,40 @@ public final class SeriesCopies {
                 snapshot.getDriverNonce(), snapshot.getTableId(), selection.columnIndex, selection.times, ordinal);
     }
 
-    /** Returns ascending ranges, each in one partition. */
-    private static List<KeyRange> listMissingKeys(Selection selection, Map<Integer, Prefix> prefixes) {
-        ListMultimap<TimeRange, Integer> ordinalsByTimes = ArrayListMultimap.create();
-        prefixes.forEach((ordinal, prefix) ->
-                prefix.findMissingTimes(selection).ifPresent(times -> ordinalsByTimes.put(times, ordinal)));
+    /** Returns the ranges of the request. Corners enclose no more series than are sorted at once, so that a series gets one segment in each partition. */
+    private static List<KeyRange> listMissingKeys(
+            Selection selection, List<Item> items, Map<Integer, Prefix> prefixes) {
+        ListMultimap<TimeRange, Item> itemsByTimes = ArrayListMultimap.create();
+        for (Item item : ImmutableList.sortedCopyOf(Comparator.comparingInt(Item::ordinal), items)) {
+            requireNonNull(prefixes.get(item.ordinal))
+                    .findMissingTimes(selection)
+                    .ifPresent(times -> itemsByTimes.put(times, item));
+        }
+        boolean usesCorners = selection.source.hasCornerCodec();
+        long maxRowCount = usesCorners ? chooseSortedRowCount(items) : Long.MAX_VALUE;
         List<KeyRange> ranges = new ArrayList<>();
-        ordinalsByTimes
-                .asMap()
-                .forEach((times, ordinals) ->
-                        ranges.addAll(SeriesRanges.listRanges(selection.codec, selection.extents, ordinals, times)));
+        for (TimeRange times : itemsByTimes.keySet()) {
+            for (List<Item> part : partitionBySize(itemsByTimes.get(times), Item::rowCount, maxRowCount)) {
+                SeriesKeys keys = SeriesKeys.of(selection.codec, Lists.transform(part, Item::ordinal), List.of(times));
+                ranges.addAll(SeriesRanges.listRanges(keys, selection.extents, usesCorners));
+            }
+        }
         ranges.sort(Comparator.comparingLong(KeyRange::firstKey));
         return ranges;
     }
 
-    /** Returns consecutive parts that have one element, or at most {@code maxRowCount} rows. */
-    private static <E> List<List<E>> partitionByRows(List<E> elements, ToLongFunction<E> rowCounter, long maxRowCount) {
+    /** Returns consecutive parts that have one element, or a size of at most {@code maxSize}. */
+    private static <E> List<List<E>> partitionBySize(List<E> elements, ToLongFunction<E> sizeGetter, long maxSize) {
         List<List<E>> parts = new ArrayList<>();
-        long partRowCount = 0;
+        long partSize = 0;
         for (E element : elements) {
-            long rowCount = rowCounter.applyAsLong(element);
-            if (parts.isEmpty() || partRowCount + rowCount > maxRowCount) {
+            long size = sizeGetter.applyAsLong(element);
+            if (parts.isEmpty() || partSize + size > maxSize) {
                 parts.add(new ArrayList<>());
-                partRowCount = 0;
+                partSize = 0;
             }
             parts.getLast().add(element);
-            partRowCount += rowCount;
+            partSize += size;
         }
         return parts;
     }
@@ -303,7 +367,6 @@ public final class SeriesCopies {
         KeyValueSorter sorter = new KeyValueSorter();
         Runnable flush = () -> {
             sorter.sort(pairs);
-            pairs.removeNulls();
             addSegments(pairs, selection.codec, encoder, copies);
             pairs.clear();
         };
@@ -320,10 +383,17 @@ public final class SeriesCopies {
                 fetchedByteCount += slices.remoteByteCount();
             }
         }
+        prefixes.forEach((ordinal, prefix) -> {
+            if (prefix.endPartition != Long.MAX_VALUE) {
+                requireNonNull(copies.get(ordinal))
+                        .segments()
+                        .sort(Comparator.comparingLong(SeriesCopy.Segment::partition));
+            }
+        });
         return new Result(copies, fetchedByteCount);
     }
 
-    /** Adds a segment for each series of the sorted {@code pairs}, which lie in one partition. Overwrites their keys by times. */
+    /** Adds a segment for each series and partition of the sorted {@code pairs}. Overwrites their keys by times. */
     private static void addSegments(
             KeyValueBuffer pairs, KeyCodec codec, SeriesCopy.Codec encoder, Map<Integer, SeriesCopy> copies) {
         long[] keys = pairs.getKeys();

@@ -32,9 +32,13 @@ public record SeriesCopy(long version, List<Segment> segments, AtomicReference<@
     /** The record and the header of its array. */
     private static final long BYTES_PER_SEGMENT = 56;
 
-    /** Sorted readings of one partition: {@link LongCodec} frames of the times, then {@link DoubleCodec} frames of the values. */
+    /**
+     * Sorted readings of one partition: {@link LongCodec} frames of the times, then {@link DoubleCodec} frames of the values.
+     *
+     * @param nullCount the rows that were read with them, and left out
+     */
     @SuppressWarnings("ArrayRecordComponent") // Segments are never compared.
-    record Segment(long partition, int rowCount, byte[] bytes) {}
+    record Segment(long partition, int rowCount, int nullCount, byte[] bytes) {}
 
     /** The result of {@link PlannedReadings#listPositions} under {@code options}, which keep every reading. */
     record Positions(RowOptionsMessage options, KeyRuns runs) {}
@@ -51,13 +55,18 @@ public record SeriesCopy(long version, List<Segment> segments, AtomicReference<@
         private final KeyValueSorter sorter = new KeyValueSorter();
         private final ByteWriter output = new ByteWriter();
 
-        Segment encodeSegment(long partition, long[] times, double[] values, int offset, int count) {
+        /** Overwrites the rows whose value is NULL. */
+        Segment encodeSegment(long partition, long[] times, double[] values, int offset, int storedCount) {
+            int count = KeyValueBuffer.removeNulls(times, values, offset, storedCount);
             output.clear();
             timeCodec.encode(times, offset, count, output);
             valueCodec.encode(values, offset, count, output);
             output.reserve(PageCodec.PADDING_BYTES);
             return new Segment(
-                    partition, count, Arrays.copyOf(output.getBytes(), output.size() + PageCodec.PADDING_BYTES));
+                    partition,
+                    count,
+                    storedCount - count,
+                    Arrays.copyOf(output.getBytes(), output.size() + PageCodec.PADDING_BYTES));
         }
 
         /** The next call overwrites the result. */
@@ -70,7 +79,8 @@ public record SeriesCopy(long version, List<Segment> segments, AtomicReference<@
                 ByteReader input = new ByteReader(segment.bytes);
                 timeCodec.decode(input, pairs.getKeys(), offset, segment.rowCount);
                 valueCodec.decode(input, pairs.getValues(), offset, segment.rowCount);
-                isSorted &= offset == 0 || pairs.getKeys()[offset - 1] < pairs.getKeys()[offset];
+                isSorted &=
+                        offset == 0 || segment.rowCount == 0 || pairs.getKeys()[offset - 1] < pairs.getKeys()[offset];
                 offset += segment.rowCount;
             }
             if (!isSorted) {
@@ -101,6 +111,11 @@ public record SeriesCopy(long version, List<Segment> segments, AtomicReference<@
             rowCount += segment.rowCount;
         }
         return rowCount;
+    }
+
+    /** Includes the rows whose value is NULL, which a worker without the copy fetches too. */
+    public long countStoredRows() {
+        return countRows() + segments.stream().mapToLong(Segment::nullCount).sum();
     }
 
     long sumBytes() {

@@ -2,8 +2,6 @@ package io.arimadb.worker.series;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.EstimatorVersion;
@@ -17,7 +15,6 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.RowOptionsMessage;
-import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesExtent;
@@ -28,13 +25,10 @@ import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.rpc.search.TaskResources;
 import io.arimadb.storage.KeyCodec;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.worker.chunk.SeriesCopies;
 import io.arimadb.worker.chunk.SeriesCopy;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +55,7 @@ final class ExtentBatch {
         selection = new SeriesCopies.Selection(
                 request.getRows(),
                 codec,
-                codec.coverPartitions(Lists.transform(request.getRows().getRangesList(), BlockMessages::fromMessage)),
+                SeriesRanges.listExtents(request.getRows(), codec),
                 new TimeRange(rowOptions.getFirstTime(), rowOptions.getLastTime()),
                 request.getColumns().getValueColumnIndex(),
                 request.hasSnapshot() ? request.getSnapshot() : null);
@@ -77,11 +71,11 @@ final class ExtentBatch {
                 .toList();
         copies.mapGroups(
                         estimated,
-                        SeriesCopies.Item::rowCount,
+                        selection::estimateBytes,
                         group ->
                                 copies.tryReadSeries(selection, group, maxRowCount, rows -> describeGroup(group, rows)))
                 .forEach(results -> results.ifPresent(collector));
-        // A count is another call to every source, with an interval for each series and partition.
+        // A count is another call to every source.
         Map<Boolean, List<SeriesCopies.Item>> countedByExcess = countRows(
                         peers,
                         request.getItemsList().stream()
@@ -96,7 +90,7 @@ final class ExtentBatch {
                         .build()));
         copies.mapGroups(
                         countedByExcess.getOrDefault(false, List.of()),
-                        SeriesCopies.Item::rowCount,
+                        selection::estimateBytes,
                         group -> copies.readSeries(selection, group, true, rows -> describeGroup(group, rows)))
                 .forEach(collector);
         return SeriesBatchResponse.newBuilder()
@@ -108,34 +102,19 @@ final class ExtentBatch {
     /** Returns {@code items} with their rows in the selected partitions. The peers count only those that are not cached. */
     private List<SeriesCopies.Item> countRows(ChunkClient peers, List<SeriesItem> items) {
         Map<Integer, Long> cachedRowCounts = new HashMap<>();
-        ListMultimap<TimeRange, Integer> ordinalsByTimes = ArrayListMultimap.create();
+        Map<Integer, TimeRange> missingTimes = new HashMap<>();
         for (SeriesItem item : items) {
             SeriesCopies.Prefix prefix = copies.findPrefix(selection, toItem(item, 0));
-            cachedRowCounts.put(item.getOrdinal(), prefix.copy().countRows());
-            prefix.findMissingTimes(selection).ifPresent(times -> ordinalsByTimes.put(times, item.getOrdinal()));
+            cachedRowCounts.put(item.getOrdinal(), prefix.copy().countStoredRows());
+            prefix.findMissingTimes(selection).ifPresent(times -> missingTimes.put(item.getOrdinal(), times));
         }
-        List<KeyRange> ranges = new ArrayList<>();
-        KeyCodec codec = selection.codec();
-        KeyRangeSet extents = new KeyRangeSet(selection.extents());
-        ordinalsByTimes.asMap().forEach((times, ordinals) -> {
-            for (KeyRange partitions :
-                    codec.coverPartitions(codec.coverTimes(List.of(times)).ranges())) {
-                ranges.addAll(SeriesRanges.listRanges(codec, extents.intersect(partitions), ordinals, TimeRange.ALL));
-            }
-        });
-        ranges.sort(Comparator.comparingLong(KeyRange::firstKey));
-        RowSource source = request.getRows().toBuilder()
-                .clearRanges()
-                .addAllRanges(Lists.transform(ranges, BlockMessages::toMessage))
-                .clearSources()
-                .addAllSources(BlockMessages.selectSources(request.getRows().getSourcesList(), new KeyRangeSet(ranges)))
-                .build();
-        ListMultimap<Integer, SeriesCounter.Part> parts = new SeriesCounter(source, codec).countRows(peers);
+        Map<Integer, Long> missingRowCounts =
+                new SeriesCounter(request.getRows(), selection.codec()).countRows(peers, missingTimes);
         return items.stream()
                 .map(item -> toItem(
                         item,
                         cachedRowCounts.getOrDefault(item.getOrdinal(), 0L)
-                                + SeriesCounter.sumRowCounts(parts.get(item.getOrdinal()))))
+                                + missingRowCounts.getOrDefault(item.getOrdinal(), 0L)))
                 .toList();
     }
 
@@ -149,7 +128,7 @@ final class ExtentBatch {
         List<SeriesResult> results = new ArrayList<>();
         for (SeriesCopies.Item item : items) {
             SeriesCopy copy = rows.getCopy(item.ordinal());
-            SeriesResult.Builder result = createResult(item.ordinal(), copy.countRows());
+            SeriesResult.Builder result = createResult(item.ordinal(), copy.countStoredRows());
             try {
                 result.setExtent(describeExtent(copy, decoder.decodeReadings(copy)));
             } catch (RuntimeException e) {

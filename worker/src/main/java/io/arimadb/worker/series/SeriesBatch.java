@@ -2,11 +2,8 @@ package io.arimadb.worker.series;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.MemoryBudget;
@@ -18,15 +15,16 @@ import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.rpc.search.TaskResources;
 import io.arimadb.storage.KeyCodec;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesKeys;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.worker.chunk.ReadingsReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -38,6 +36,10 @@ final class SeriesBatch {
     private final ReadingsReader reader;
     private final KeyCodec codec;
     private final SeriesOperation operation;
+
+    /** Whole partitions, which have the times that any item needs. */
+    private final TimeRange times;
+
     private final TimeSlicer slicer;
     private final MemoryBudget budget;
     private final Map<Integer, SeriesResult.Builder> resultsByIndex = new TreeMap<>();
@@ -49,21 +51,29 @@ final class SeriesBatch {
         this.reader = reader;
         codec = BlockMessages.fromMessage(request.getKeyCodec());
         operation = new SeriesOperation(request);
+        times = codec.coverPartitionTimes(request.getItemsList().stream()
+                .map(operation::getTimes)
+                .reduce(TimeRange::span)
+                .orElse(TimeRange.ALL));
     }
 
     SeriesBatchResponse computeResponse(ChunkClient peers) {
-        ListMultimap<Integer, SeriesCounter.Part> allParts =
-                new SeriesCounter(request.getRows(), codec).countRows(peers);
-        KeyRangeSet keys = codec.coverTimes(Lists.transform(request.getItemsList(), operation::getTimes));
-        ListMultimap<Integer, SeriesCounter.Part> parts =
-                ArrayListMultimap.create(Multimaps.filterValues(allParts, part -> keys.overlaps(part.keys())));
+        SeriesCounter counter = new SeriesCounter(request.getRows(), codec);
+        Map<Integer, Long> totalRowCounts = counter.countRows(
+                peers, Maps.toMap(Lists.transform(request.getItemsList(), SeriesItem::getOrdinal), _ -> TimeRange.ALL));
+        boolean readsAllRows = SeriesRanges.listExtents(request.getRows(), codec).stream()
+                .map(codec::decodeRange)
+                .allMatch(extent -> times.span(extent).equals(times));
+        Map<Integer, Long> rowCounts = readsAllRows
+                ? totalRowCounts
+                : counter.countRows(peers, Maps.toMap(totalRowCounts.keySet(), _ -> times));
         long maxGroupRowCount = Math.min(MAX_GROUP_ROW_COUNT, budget.getMaxStepBytes() / getBytesPerRow() / 2);
         List<Integer> group = new ArrayList<>();
         long groupRowCount = 0;
         for (int index = 0; index < request.getItemsCount(); index++) {
             int ordinal = getOrdinal(index);
-            long rowCount = SeriesCounter.sumRowCounts(parts.get(ordinal));
-            long totalRowCount = SeriesCounter.sumRowCounts(allParts.get(ordinal));
+            long rowCount = requireNonNull(rowCounts.get(ordinal));
+            long totalRowCount = requireNonNull(totalRowCounts.get(ordinal));
             SeriesResult.Builder result = SeriesResult.newBuilder()
                     .setOrdinal(ordinal)
                     .setRowCount(totalRowCount)
@@ -72,7 +82,7 @@ final class SeriesBatch {
             resultsByIndex.put(index, result);
             if (result.getRowCount() > 0 && !result.getIsTooLong()) {
                 if (!group.isEmpty() && groupRowCount + rowCount > maxGroupRowCount) {
-                    computeGroup(group, parts);
+                    computeGroup(group, rowCounts);
                     group.clear();
                     groupRowCount = 0;
                 }
@@ -81,26 +91,21 @@ final class SeriesBatch {
             }
         }
         if (!group.isEmpty()) {
-            computeGroup(group, parts);
+            computeGroup(group, rowCounts);
         }
         SeriesBatchResponse.Builder response = SeriesBatchResponse.newBuilder();
         resultsByIndex.values().forEach(response::addResults);
         return response.build();
     }
 
-    private void computeGroup(List<Integer> itemIndexes, ListMultimap<Integer, SeriesCounter.Part> parts) {
-        Set<Integer> ordinals = Set.copyOf(Lists.transform(itemIndexes, this::getOrdinal));
-        LongSummaryStatistics rowCounts = ordinals.stream()
-                .mapToLong(ordinal -> SeriesCounter.sumRowCounts(parts.get(ordinal)))
-                .summaryStatistics();
+    private void computeGroup(List<Integer> itemIndexes, Map<Integer, Long> allRowCounts) {
+        Map<Integer, Long> countsByOrdinal = Maps.toMap(
+                Lists.transform(itemIndexes, this::getOrdinal), ordinal -> requireNonNull(allRowCounts.get(ordinal)));
+        LongSummaryStatistics rowCounts =
+                countsByOrdinal.values().stream().mapToLong(Long::longValue).summaryStatistics();
         try (MemoryBudget.Reservation _ =
                 reader.reserveMemory(request.getRows(), estimateBytes(rowCounts.getSum(), rowCounts.getMax()))) {
-            KeyRangeSet keys = new KeyRangeSet(ordinals.stream()
-                    .flatMap(ordinal -> parts.get(ordinal).stream())
-                    .map(SeriesCounter.Part::keys)
-                    .toList());
-            Map<Integer, Long> countsByOrdinal =
-                    Maps.asMap(ordinals, ordinal -> SeriesCounter.sumRowCounts(parts.get(ordinal)));
+            SeriesKeys keys = SeriesKeys.of(codec, countsByOrdinal.keySet(), List.of(times));
             List<ReadingsReader.Result> columns = Stream.concat(
                             Stream.of(request.getColumns().getValueColumnIndex()),
                             request.getRegressorColumnIndexesList().stream())

@@ -154,6 +154,17 @@ class SeriesCopiesTest {
     }
 
     @Test
+    void countsTheNullsAsStoredRows() {
+        long rowCount = copies.readSeries(
+                createSelection(1, 1),
+                List.of(new SeriesCopies.Item(1, TIME_COUNT, 1, 0)),
+                false,
+                rows -> rows.getCopy(1).countStoredRows());
+
+        assertThat(rowCount).isEqualTo(TIME_COUNT);
+    }
+
+    @Test
     void sortsSegmentsThatInterleave() {
         SeriesCopy.Codec codec = new SeriesCopy.Codec();
         long[] times = {1, 3, 0, 2};
