@@ -6,6 +6,7 @@ import static io.arimadb.rpc.MessageFile.syncPath;
 import io.arimadb.storage.BlockId;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class BlockDirectory {
     private final MappingPool mappings;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger blockCount = new AtomicInteger();
-    private final AtomicReference<@Nullable WriteFailure> writeFailure = new AtomicReference<>();
+    private volatile @Nullable WriteFailure writeFailure;
 
     private record WriteFailure(IOException cause, int byteCount) {}
 
@@ -123,31 +123,32 @@ final class BlockDirectory {
         }
     }
 
-    /** Makes {@link #findWriteFailure} return {@code cause} until a write of {@code byteCount} bytes succeeds. */
-    void recordWriteFailure(IOException cause, int byteCount) {
-        writeFailure.set(new WriteFailure(cause, byteCount));
-    }
-
     Optional<IOException> findWriteFailure() {
-        return Optional.ofNullable(writeFailure.get()).map(WriteFailure::cause);
+        return Optional.ofNullable(writeFailure).map(WriteFailure::cause);
     }
 
-    /** Repeats a failed write with a temporary file of its size. */
+    /** Repeats the last {@link #probeWrite}, if that has failed. */
     void retryFailedWrite() {
-        WriteFailure failure = writeFailure.get();
-        if (failure == null) {
-            return;
+        WriteFailure failure = writeFailure;
+        if (failure != null) {
+            probeWrite(failure.byteCount);
         }
+    }
+
+    /** Writes a temporary file, whose outcome {@link #findWriteFailure} then returns. So the failure of a single file does not count. */
+    synchronized void probeWrite(int byteCount) {
         Path probePath = path.resolve("probe" + TEMPORARY_SUFFIX);
         try {
             try {
-                writeAndSync(probePath, new byte[failure.byteCount]);
+                writeAndSync(probePath, new byte[byteCount]);
             } finally {
                 Files.deleteIfExists(probePath);
             }
-            writeFailure.compareAndSet(failure, null);
+            writeFailure = null;
+        } catch (ClosedByInterruptException _) {
+            // A canceled write says nothing about the disk.
         } catch (IOException e) {
-            recordWriteFailure(e, failure.byteCount);
+            writeFailure = new WriteFailure(e, byteCount);
         }
     }
 

@@ -347,9 +347,8 @@ public final class BlockStore implements AutoCloseable {
             file.getDirectory().writeFile(file.getId(), bytes);
         } catch (IOException e) {
             file.getDirectory().releaseFile(file);
-            if (!(e instanceof ClosedByInterruptException)
-                    && file.getDirectory().getFreeBytes() >= bytes.length + MIN_SEGMENT_FREE_BYTES) {
-                file.getDirectory().recordWriteFailure(e, bytes.length);
+            if (file.getDirectory().getFreeBytes() >= bytes.length + MIN_SEGMENT_FREE_BYTES) {
+                file.getDirectory().probeWrite(bytes.length);
             }
             if (isDiskFull(e, file.getDirectory().getFreeBytes(), bytes.length)) {
                 throw new ArimadbException(

@@ -140,9 +140,7 @@ class BlockStoreTest {
     void fullFileSystemLeavesNoPartialBlock() throws IOException {
         Path fullDevice = Path.of("/dev/full");
         assumeTrue(Files.isWritable(fullDevice));
-        for (String segment : List.of("segment-0", "segment-1")) {
-            Files.createSymbolicLink(directory.resolve(segment + "/blocks/" + SMALL_ID + ".tmp"), fullDevice);
-        }
+        Files.createSymbolicLink(directory.resolve("segment-1/blocks/" + SMALL_ID + ".tmp"), fullDevice);
 
         assertFailsWith(ErrorCode.DISK_FULL, () -> store.write(SMALL_BYTES));
         assertThat(directory.resolve("segment-1/blocks")).isEmptyDirectory();
