@@ -47,7 +47,10 @@ and its model of a confirmation had no timeouts. The other schedules passed 3,00
 
 `singleCoordinatorCommitsAgainOnceItsLostWorkersAreDecommissioned` committed without any witness, and ended its survey with the answers of new workers only. It now requires that all three lost workers are decommissioned.
 
+Five tests submitted a search to a single coordinator while no worker ran. They now do the same on three coordinators: three of `SearchRecoveryTest`, `RegressionTest.searchKeepsItsRegressorTableThroughFaults` and `WaitingSearchTest`.
+
 ## Cost
 
-- With fewer than W workers running, a single coordinator's commits, submissions of searches included, end with `40003` after 30 s. They used to succeed.
+- With fewer than W workers running, a single coordinator's commits, submissions of searches included, end with `40003` after 30 s. They used to succeed. That includes workers whose disks
+  accept no write at all, even after new workers have joined: those count only once the failed ones are decommissioned.
 - Its restart needs more answers in small clusters: both of two workers instead of one, and with three replicas two of three instead of one. No rule lets two workers both commit and restart with either of them down.

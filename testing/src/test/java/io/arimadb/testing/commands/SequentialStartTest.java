@@ -1,6 +1,7 @@
 package io.arimadb.testing.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LaunchSettings;
@@ -55,18 +56,27 @@ class SequentialStartTest {
         LaunchSettings settings = new TestLaunchSettings() {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
-                return List.of("-Darimadb.maxClusterVersion=1");
+                return List.of("-Darimadb.maxClusterVersion=2");
             }
         };
         try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, null, null), settings);
                 Connection connection = cluster.connect();
                 Statement statement = connection.createStatement()) {
-            // The second estimator explores the starts of this length on a periodogram.
-            statement.execute(
-                    "SELECT * FROM arima_generate('sequential_start', 100000, ar => ARRAY[0.5, -0.3], d => 1, ma => ARRAY[0.4, 0.2])");
+            // The third estimator gives another likelihood where a time of the season has no reading.
+            statement.execute("SELECT * FROM arima_generate('complete', 600, ar => ARRAY[0.5])");
+            statement.execute("CREATE TABLE unobserved_phase AS SELECT * FROM complete WHERE ts % 12 <> 5");
 
-            assertThat(fitCoefficients(cluster, " --sequential")).hasSize(3).isEqualTo(fitCoefficients(cluster, ""));
+            assertThat(fitLogLikelihood(cluster, " --sequential"))
+                    .isCloseTo(fitLogLikelihood(cluster, ""), withinPercentage(1e-4));
         }
+    }
+
+    private static double fitLogLikelihood(ProcessCluster cluster, String options) throws IOException {
+        String command = "fit --table unobserved_phase --value-column value --orders (1,0,0)(0,1,1)[12] --json" + options;
+        return Arimadb.parseRows(Arimadb.runCommand(cluster.getClientEnvironment(), command))
+                .getFirst()
+                .get("log_likelihood")
+                .getAsDouble();
     }
 
     private static List<String> fitCoefficients(ProcessCluster cluster, String options) throws IOException {
