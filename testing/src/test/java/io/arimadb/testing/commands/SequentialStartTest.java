@@ -72,7 +72,8 @@ class SequentialStartTest {
     }
 
     private static double fitLogLikelihood(ProcessCluster cluster, String options) throws IOException {
-        String command = "fit --table unobserved_phase --value-column value --orders (1,0,0)(0,1,1)[12] --json" + options;
+        String command =
+                "fit --table unobserved_phase --value-column value --orders (1,0,0)(0,1,1)[12] --json" + options;
         return Arimadb.parseRows(Arimadb.runCommand(cluster.getClientEnvironment(), command))
                 .getFirst()
                 .get("log_likelihood")
