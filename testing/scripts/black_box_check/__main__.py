@@ -20,14 +20,14 @@ from faults import FaultInjector
 from history import ClientError, History, Operation
 from reference import repeat_searches
 from tables import Table, create_tables
-from workload import Workload
+from workload import LATEST_VERSION, Workload
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=1, help="fixes the rows, the requests and the faults")
     parser.add_argument("--commit", default="HEAD", help="the commit to check")
-    parser.add_argument("--upgrade-from", default="56b8c78d", help="a commit of cluster version 1, or '' for none")
+    parser.add_argument("--upgrade-from", default="fd542058", help="of the previous cluster version, or '' for none")
     parser.add_argument("--first-port", type=int, default=9400, help="the first of 150 free ports")
     parser.add_argument("--chunk-rows", type=int, default=4096, help="the cluster's chunk size")
     parser.add_argument("--long-rows", type=int, default=280000, help="the length of the longest series")
@@ -51,7 +51,7 @@ def record_history(options: argparse.Namespace, launchers: dict[int, Path], tabl
                 workload.start_clients()
                 stack.callback(workload.stop_clients)
                 if options.upgrade_from:
-                    injector.upgrade_cluster(launchers[2])
+                    injector.upgrade_cluster(launchers[LATEST_VERSION])
                 workload.raise_cluster_version()
                 injector.inject_faults()
             injector.crash_cluster()
@@ -71,7 +71,7 @@ def check_history(
 
     def run_reference(version: int, launcher: Path) -> None:
         directory = options.output_directory / f"reference-{version}"
-        first_port = options.first_port + 50 + 30 * version
+        first_port = options.first_port + 80 + 30 * (LATEST_VERSION - version)
         with contextlib.closing(Cluster(directory, launcher, first_port, 1, 2, options.chunk_rows)) as cluster:
             repeat_searches(cluster, version, tables, search_states, options.sequential_count)
 
@@ -101,7 +101,7 @@ def main() -> int:
     directory = (options.output_directory or Path(tempfile.mkdtemp(prefix="black-box-check-"))).resolve()
     options.output_directory = directory
     print(f"seed {options.seed}; the logs and the history are in {directory}", flush=True)
-    commits = {1: options.upgrade_from, 2: options.commit}
+    commits = {LATEST_VERSION - 1: options.upgrade_from, LATEST_VERSION: options.commit}
     launchers = {key: install_commit(commit, directory / f"release-{key}") for key, commit in commits.items() if commit}
     tables = create_tables(options.long_rows)
     history = record_history(options, launchers, tables)

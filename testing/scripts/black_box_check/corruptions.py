@@ -11,6 +11,7 @@ import numpy as np
 from checks import check_search, check_table
 from history import History, Operation, SearchResult
 from queries import Query
+from tables import Region
 from writes import Write
 
 
@@ -36,6 +37,13 @@ def corrupt_table(history: History) -> Iterator[tuple[str, bool]]:
     for name, (target, fields) in changes.items():
         corrupt = [dataclasses.replace(item, **fields) if item is target else item for item in operations]
         yield name, any(check_table(History(history.initial_states, corrupt), "probe", {}))
+    # Before all other operations, the table has a row at its first time, and none at its last.
+    time_count = history.initial_states["probe"].shape[1]
+    time_indexes = {"insert": time_count - 1, "rollback": 0, "accumulate in transaction": 0, "load --replace": 0}
+    for kind, time_index in time_indexes.items():
+        write = Write(kind, Region(range(1), range(time_index, time_index + 1)), np.zeros((1, 1)), 0)
+        corrupt = [Operation("probe", write, -2, -1, "duplicate key"), *operations]
+        yield f"a false 23505 of {kind}", any(check_table(History(history.initial_states, corrupt), "probe", {}))
 
 
 def corrupt_search(search_states: dict[Operation, np.ndarray]) -> Iterator[tuple[str, bool]]:

@@ -49,7 +49,7 @@ class SearchClient:
         for name, sql in search.format_output_queries(result.source).items():
             result.outputs[name] = self._fetch_records(sql)
         self.history.operations.append(Operation(self.table_name, search, start, end, "succeeded", result))
-        if result.cluster_versions == {2} and not search.fits_each and "series_mode" not in search.options:
+        if not search.fits_each and "series_mode" not in search.options:
             self._name_model(result)
 
     def check_named_model(self) -> None:

@@ -46,9 +46,7 @@ class TableClient:
             is_before_commit = write.kind in {"rollback", "replace", "accumulate in transaction"}
             if error.code in UNKNOWN_OUTCOME_CODES and (error.request == "COMMIT" or not is_before_commit):
                 return operation
-            # An upsert in a transaction fails if another one commits one of its new keys first.
-            is_duplicate = error.code == "23505" and write.kind not in {"accumulate in transaction", "load --replace"}
-            operation.outcome = "duplicate key" if is_duplicate else "refused"
+            operation.outcome = "duplicate key" if error.code == "23505" else "refused"
         operation.end = time.monotonic()
         return operation
 
@@ -147,3 +145,5 @@ class TableClient:
         except ClientError as error:
             if error.code != "23505":
                 raise
+            if not self.session.fetch_rows(f"SELECT 1 FROM {name} WHERE value > 20 LIMIT 1"):
+                self.history.violations.append(f"primary keys: 23505 for an INSERT of no rows into {name}")

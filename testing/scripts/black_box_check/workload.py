@@ -32,6 +32,8 @@ from tables import (
 )
 from writes import Write
 
+# The latest cluster version of the commit to check.
+LATEST_VERSION = 3
 SHARED_WRITE_WEIGHTS = {
     "insert": 8,
     "copy": 4,
@@ -83,14 +85,13 @@ class Client:
         self.table_client.run_write(self._create_write(kind, region))
 
     def query_shared_table(self) -> None:
-        is_upgraded = self._workload.has_lookup_table
-        kind = self._random.choice(["scan", "scan", "latest", "by meter", "by day"] + ["join", "view"] * is_upgraded)
+        kind = self._random.choice(["scan", "scan", "latest", "by meter", "by day", "join", "view"])
         region = Region(range(self.table.meter_count), range(self.table.time_count))
         if self._random.random() < 0.4:
             region = Region(self._choose_range(region.meters, 16), self._choose_range(region.times, 1000, 500))
-        routes = ["select"] * 8 + ["create table as"] * 3 + ["export csv"] * is_upgraded
+        routes = ["select"] * 8 + ["create table as"] * 3 + ["export csv"]
         if kind == "scan":
-            routes += SCAN_ROUTES * 2 + ["export parquet and load"] * is_upgraded
+            routes += SCAN_ROUTES * 2 + ["export parquet and load"]
         self.table_client.run_query(Query(kind, region, self._random.choice(routes), self._random.choice([-1, 0, 0])))
 
     def write_own_table(self) -> bool:
@@ -111,13 +112,12 @@ class Client:
         return outcome == "succeeded"
 
     def search_own_table(self) -> None:
-        is_upgraded = self._workload.cluster_versions == {2}
         if not self._pending_kinds:
-            self._pending_kinds = [kind for kind in ARGUMENTS[self.table.name] if is_upgraded or "auto" not in kind]
+            self._pending_kinds = list(ARGUMENTS[self.table.name])
             self._random.shuffle(self._pending_kinds)
         kind = self._pending_kinds.pop()
         time_to = self._random.choice([None, self.table.time_count - TAIL_LENGTH - 50])
-        group = self._random.choice([None, "step", "origin", "time"]) if is_upgraded else None
+        group = self._random.choice([None, "step", "origin", "time"])
         self.write_own_table()
         search = Search(kind, ARGUMENTS[self.table.name][kind], time_to, group)
         self.search_client.run_search(search, self.write_own_table)
@@ -142,7 +142,6 @@ class Workload:
     def __init__(self, cluster: Cluster, tables: dict[str, Table], history: History, seed: int) -> None:
         self.cluster, self.tables, self.history, self.seed = cluster, tables, history, seed
         self.cluster_versions: set[int] = set()
-        self.has_lookup_table = False
         self.session = Session(cluster, f"{seed} administrator", history.errors)
         self.clients = {name: Client(self, name, table) for name, table in tables.items()}
         self._is_stopping = threading.Event()
@@ -154,11 +153,6 @@ class Workload:
         load_weather(self.session)
         for name, state in self.history.initial_states.items():
             load_table(self.session, self.tables[name], state, np.random.default_rng(self.seed))
-
-    def raise_cluster_version(self) -> None:
-        self.cluster_versions = self.cluster_versions | {2}
-        self.session.retry(lambda: self.session.execute("SELECT arimadb_raise_cluster_version(2)"))
-        self.cluster_versions = {2}
         rows = ", ".join(repr((format_meter(index), index % FEEDER_COUNT)) for index in range(20))
         sql = (
             "CREATE TABLE IF NOT EXISTS meters (meter text PRIMARY KEY, feeder integer);"
@@ -166,7 +160,11 @@ class Workload:
             " CREATE OR REPLACE VIEW feeder_readings AS SELECT * FROM shared JOIN meters USING (meter)"
         )
         self.session.retry(lambda: self.session.execute(sql))
-        self.has_lookup_table = True
+
+    def raise_cluster_version(self) -> None:
+        self.cluster_versions = self.cluster_versions | {LATEST_VERSION}
+        self.session.retry(lambda: self.session.execute(f"SELECT arimadb_raise_cluster_version({LATEST_VERSION})"))
+        self.cluster_versions = {LATEST_VERSION}
 
     def start_clients(self) -> None:
         for index in range(3):
