@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.arimadb</groupId>
     <artifactId>arimadb</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>arimadb-coordinator</artifactId>
   <dependencies>
