@@ -21,7 +21,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,14 +34,6 @@ final class FragmentJob implements Job {
     /** {@code DISK_FULL} is retried too, since another replica may have space. A lost input needs other tasks first. */
     static final RetryPolicy RETRY_POLICY = RetryPolicy.withBackoff(
             failure -> failure.isRetryable() && !(failure instanceof UnreadableSpoolException), Duration.ofSeconds(10));
-
-    /** An attempt is a straggler after this, plus a multiple of the longest successful one. */
-    private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(2);
-
-    private static final int HEDGE_FACTOR = 3;
-
-    /** The hedge delay before any attempt has succeeded. */
-    private static final Duration INITIAL_HEDGE_DELAY = Duration.ofSeconds(10);
 
     private final FragmentStatement statement;
     private final FragmentTask template;
@@ -58,14 +49,13 @@ final class FragmentJob implements Job {
     /** Only for the tasks that have failed. */
     private final Map<Integer, WorkerLosses> lossesByTask = new HashMap<>();
 
-    /** The workers on which an attempt has used half of its hedge delay, since they last finished one. */
-    private final Set<Integer> slowWorkerIds = new HashSet<>();
+    private final FragmentHedges hedges = new FragmentHedges();
 
     /** By task, the candidates that were last found, or null. A task is skipped without a lookup while all of them are live and busy. */
     private final int[] @Nullable [] lastCandidates;
 
-    private int liveWorkerCount;
-    private long longestNanos;
+    /** Those that were live and not suspect at the last assignment. */
+    private List<Integer> healthyIds = List.of();
 
     FragmentJob(FragmentStatement statement, FragmentTask template, FragmentInput input, FragmentOutput output) {
         this.statement = statement;
@@ -94,14 +84,14 @@ final class FragmentJob implements Job {
     public List<? extends Attempt<?>> assignTasks(List<Integer> taskIndexes, JobState state) {
         Map<Integer, Integer> capacitiesByWorker = statement.getCapacitiesByWorker();
         List<Integer> liveIds = new ArrayList<>(capacitiesByWorker.keySet());
-        liveWorkerCount = liveIds.size();
-        slowWorkerIds.retainAll(capacitiesByWorker.keySet());
+        hedges.setLiveWorkers(capacitiesByWorker.keySet());
         Collections.shuffle(liveIds, statement.getScheduler().getRandom());
         Set<Integer> suspectIds = liveIds.stream()
                 .filter(id -> state.getAvoidedWorkerIds().contains(id)
                         || statement.isSuspect(id)
                         || statement.getScheduler().getHealth().isPenalized(id))
                 .collect(Collectors.toSet());
+        healthyIds = liveIds.stream().filter(id -> !suspectIds.contains(id)).toList();
         Predicate<Integer> hasCapacity = id -> tasksByWorker.get(id).size() < capacitiesByWorker.getOrDefault(id, 0);
         BitSet busyIds = new BitSet();
         liveIds.stream().filter(hasCapacity.negate()).forEach(busyIds::set);
@@ -213,7 +203,7 @@ final class FragmentJob implements Job {
         @Override
         public void acceptResult(FragmentTaskResult result, long elapsedNanos) {
             tasksByWorker.remove(workerId, taskIndex);
-            slowWorkerIds.remove(workerId);
+            hedges.recordAnswer(workerId);
             if (isDone(taskIndex)) {
                 return;
             }
@@ -221,7 +211,7 @@ final class FragmentJob implements Job {
                 statement.recordUnreadableSpool(workerId, result.getUnreadableWorkerId());
                 throw new UnreadableSpoolException(result.getUnreadableWorkerId(), null);
             }
-            longestNanos = Math.max(longestNanos, elapsedNanos);
+            hedges.recordSuccess(elapsedNanos);
             output.acceptResult(taskIndex, workerId, result);
         }
 
@@ -234,7 +224,7 @@ final class FragmentJob implements Job {
         @Override
         public void acceptFailure(ArimadbException failure) {
             tasksByWorker.remove(workerId, taskIndex);
-            slowWorkerIds.remove(workerId);
+            hedges.recordAnswer(workerId);
             if (!isDone(taskIndex)) {
                 failedWorkersByTask.remove(taskIndex, workerId);
                 failedWorkersByTask.put(taskIndex, workerId);
@@ -246,18 +236,18 @@ final class FragmentJob implements Job {
 
         @Override
         public long getHedgeDelayNanos(long elapsedNanos) {
-            if (!statement.isLive(workerId)) {
-                return 0;
-            }
-            long delayNanos = longestNanos == 0
-                    ? INITIAL_HEDGE_DELAY.toNanos()
-                    : MIN_HEDGE_DELAY.toNanos() + HEDGE_FACTOR * longestNanos;
-            if (elapsedNanos >= delayNanos / 2) {
-                slowWorkerIds.add(workerId);
-            }
-            // If most workers are slow, they are busy with other work. A hedge would add to that, and make searches
-            // avoid them.
-            return 2 * slowWorkerIds.size() > liveWorkerCount ? NO_HEDGE : delayNanos;
+            return statement.isLive(workerId) ? hedges.getDelayNanos(workerId, elapsedNanos, this::hasIdleCandidate) : 0;
+        }
+
+        @Override
+        public boolean isHedgeSpeculative() {
+            return statement.isLive(workerId) && hedges.areMostWorkersSlow();
+        }
+
+        private boolean hasIdleCandidate() {
+            int[] candidateIds = lastCandidates[taskIndex];
+            return healthyIds.stream()
+                    .anyMatch(id -> !tasksByWorker.containsKey(id) && (candidateIds == null || Ints.contains(candidateIds, id)));
         }
     }
 }

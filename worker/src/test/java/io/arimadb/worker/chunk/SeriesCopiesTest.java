@@ -2,6 +2,15 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.RowOptionsMessage;
+import io.arimadb.rpc.proto.SeriesColumnsMessage;
+import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.block.BlockMessages;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.readings.Readings;
@@ -39,15 +48,19 @@ class SeriesCopiesTest {
     private final FairExecutor executor = new FairExecutor("compute", 2);
     private final RpcChannels channels = new RpcChannels(null);
     private final ChunkStore store = new ChunkStore(1 << 20);
-    private final SeriesCopies copies = new ChunkService(
+    private final AtomicInteger openedBlockCount = new AtomicInteger();
+    private final ReadingsReader reader = new ChunkService(
                     store,
-                    SeriesCopiesTest::createBlock,
+                    id -> {
+                        openedBlockCount.incrementAndGet();
+                        return createBlock(id);
+                    },
                     _ -> {},
                     new WorkerDirectory(channels),
                     executor,
                     new MemoryBudget(1 << 26))
-            .getReadingsReader()
-            .getCopies();
+            .getReadingsReader();
+    private final SeriesCopies copies = reader.getCopies();
 
     @AfterEach
     void stopWorker() {
@@ -162,6 +175,53 @@ class SeriesCopiesTest {
                 rows -> rows.getCopy(1).countStoredRows());
 
         assertThat(rowCount).isEqualTo(TIME_COUNT);
+    }
+
+    @Test
+    void buildsAChunkFromOneSeriesAtATimeIfTheyStoreManyRows() {
+        int singleFetchCount = buildMergedChunk(1, TIME_COUNT);
+
+        assertThat(buildMergedChunk(2, 200_000)).isEqualTo(3 * singleFetchCount);
+    }
+
+    /** Builds a chunk of the three series from the block {@code version}, and returns how often that was opened. */
+    private int buildMergedChunk(int version, long storedRowCount) {
+        SeriesCopies.Selection selection = createSelection(1, version);
+        int readingCount = TIME_COUNT - 1;
+        DerivedChunk.Builder derivation = DerivedChunk.newBuilder()
+                .setKeyCodec(BlockMessages.toMessage(CODEC))
+                .setUsesCorners(true)
+                .addExtents(BlockMessages.toMessage(selection.extents().getFirst()))
+                .setTimes(BlockMessages.toMessage(KeyRange.ALL))
+                .setColumns(SeriesColumnsMessage.newBuilder().setKeyType("INTEGER").setTimeTypeCode(ColumnType.BIGINT.getCode()))
+                .setRowOptions(RowOptionsMessage.newBuilder()
+                        .setLastTime(TIME_COUNT)
+                        .setOnDuplicate("ERROR")
+                        .setOnGap("CONSECUTIVE"));
+        for (int ordinal = 0; ordinal < 3; ordinal++) {
+            derivation.addPiecesBuilder().setOrdinal(ordinal).setFirstPosition(1L + (long) ordinal * readingCount).setRowCount(readingCount);
+            derivation.getCopiesBuilder().setOwnerWorkerId(1).addMinVersions(version).addStoredRowCounts(storedRowCount);
+        }
+        ChunkId id = ChunkId.newBuilder()
+                .setColumnIndex(1)
+                .setVersion(version)
+                .setInterval(BlockMessages.toMessage(new KeyRange(1, 3L * readingCount)))
+                .build();
+        BuildChunksRequest request = BuildChunksRequest.newBuilder()
+                .addAllSources(selection.source().getSourcesList())
+                .addChunks(PlannedChunk.newBuilder()
+                        .setId(id)
+                        .setStoredRowCount(3 * readingCount)
+                        .setDerivation(derivation.build().toByteString()))
+                .build();
+
+        assertThat(new DerivedChunks(store, reader, executor, _ -> BuildChunksResponse.getDefaultInstance())
+                        .buildChunks(request)
+                        .getFetchedByteCountsList())
+                .containsExactly(0L);
+        assertThat(store.readChunk(ChunkStore.toWholeView(id), ChunkContents::decodeAllKeys).orElseThrow())
+                .containsExactly(LongStream.rangeClosed(1, 3L * readingCount).toArray());
+        return openedBlockCount.getAndSet(0);
     }
 
     @Test
