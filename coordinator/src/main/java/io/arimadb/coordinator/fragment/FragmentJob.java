@@ -236,7 +236,9 @@ final class FragmentJob implements Job {
 
         @Override
         public long getHedgeDelayNanos(long elapsedNanos) {
-            return statement.isLive(workerId) ? hedges.getDelayNanos(workerId, elapsedNanos, this::hasIdleCandidate) : 0;
+            return statement.isLive(workerId)
+                    ? hedges.getDelayNanos(workerId, elapsedNanos, this::hasIdleCandidate)
+                    : 0;
         }
 
         @Override
@@ -247,7 +249,8 @@ final class FragmentJob implements Job {
         private boolean hasIdleCandidate() {
             int[] candidateIds = lastCandidates[taskIndex];
             return healthyIds.stream()
-                    .anyMatch(id -> !tasksByWorker.containsKey(id) && (candidateIds == null || Ints.contains(candidateIds, id)));
+                    .anyMatch(id -> !tasksByWorker.containsKey(id)
+                            && (candidateIds == null || Ints.contains(candidateIds, id)));
         }
     }
 }

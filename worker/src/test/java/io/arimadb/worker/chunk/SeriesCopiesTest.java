@@ -2,23 +2,22 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.rpc.proto.PlannedChunk;
-import io.arimadb.rpc.proto.BuildChunksResponse;
-import io.arimadb.rpc.proto.BuildChunksRequest;
-import io.arimadb.rpc.proto.ChunkId;
-import io.arimadb.rpc.proto.RowOptionsMessage;
-import io.arimadb.rpc.proto.SeriesColumnsMessage;
-import io.arimadb.rpc.proto.DerivedChunk;
-import io.arimadb.rpc.block.BlockMessages;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.rpc.proto.SeriesColumnsMessage;
 import io.arimadb.rpc.proto.SeriesSnapshotId;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
@@ -32,6 +31,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -193,14 +193,24 @@ class SeriesCopiesTest {
                 .setUsesCorners(true)
                 .addExtents(BlockMessages.toMessage(selection.extents().getFirst()))
                 .setTimes(BlockMessages.toMessage(KeyRange.ALL))
-                .setColumns(SeriesColumnsMessage.newBuilder().setKeyType("INTEGER").setTimeTypeCode(ColumnType.BIGINT.getCode()))
+                .setColumns(SeriesColumnsMessage.newBuilder()
+                        .setKeyType("INTEGER")
+                        .setTimeTypeCode(ColumnType.BIGINT.getCode()))
                 .setRowOptions(RowOptionsMessage.newBuilder()
                         .setLastTime(TIME_COUNT)
                         .setOnDuplicate("ERROR")
                         .setOnGap("CONSECUTIVE"));
         for (int ordinal = 0; ordinal < 3; ordinal++) {
-            derivation.addPiecesBuilder().setOrdinal(ordinal).setFirstPosition(1L + (long) ordinal * readingCount).setRowCount(readingCount);
-            derivation.getCopiesBuilder().setOwnerWorkerId(1).addMinVersions(version).addStoredRowCounts(storedRowCount);
+            derivation
+                    .addPiecesBuilder()
+                    .setOrdinal(ordinal)
+                    .setFirstPosition(1L + (long) ordinal * readingCount)
+                    .setRowCount(readingCount);
+            derivation
+                    .getCopiesBuilder()
+                    .setOwnerWorkerId(1)
+                    .addMinVersions(version)
+                    .addStoredRowCounts(storedRowCount);
         }
         ChunkId id = ChunkId.newBuilder()
                 .setColumnIndex(1)
@@ -219,7 +229,8 @@ class SeriesCopiesTest {
                         .buildChunks(request)
                         .getFetchedByteCountsList())
                 .containsExactly(0L);
-        assertThat(store.readChunk(ChunkStore.toWholeView(id), ChunkContents::decodeAllKeys).orElseThrow())
+        assertThat(store.readChunk(ChunkStore.toWholeView(id), ChunkContents::decodeAllKeys)
+                        .orElseThrow())
                 .containsExactly(LongStream.rangeClosed(1, 3L * readingCount).toArray());
         return openedBlockCount.getAndSet(0);
     }
