@@ -151,6 +151,7 @@ Each has its cause, its fix and its test.
 
 | Directory | Subject |
 |---|---|
+| [automatic-orders](bugs/automatic-orders) | Periods and differences of `orders => 'auto'` |
 | [catalog](bugs/catalog) | Raft, witnesses, and old, full or damaged disks |
 | [cluster](bugs/cluster) | Connections between nodes, worker identity and users |
 | [command-line](bugs/command-line) | Commands other than `load` |
