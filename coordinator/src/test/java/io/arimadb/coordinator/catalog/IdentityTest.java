@@ -2,8 +2,10 @@ package io.arimadb.coordinator.catalog;
 
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredCatalog;
@@ -12,11 +14,15 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The identities of the tables and searches that a cluster had before version 3. */
 class IdentityTest {
@@ -123,6 +129,27 @@ class IdentityTest {
                 .isEqualTo(isUpgraded);
         assertThat(target.read().getUndo().getSinceMicros(restored.id()))
                 .isEqualTo(Iterables.getLast(target.getRecords()).getTimeMicros());
+    }
+
+    @ExpectedToFail(
+            value = "cluster version 2 does not record when a table got its name",
+            withExceptions = AssertionError.class)
+    @Test
+    void asOfBeforeASwapAtTheSecondVersionRestoresNoOtherTable() {
+        fixture.createTable(ADMINISTRATOR, "staged");
+        fixture.appendRows("staged", 1, 20);
+        Instant beforeSwap =
+                Instant.EPOCH.plus(Iterables.getLast(catalog.getRecords()).getTimeMicros() + 1, ChronoUnit.MICROS);
+        fixture.commitStatements(
+                ADMINISTRATOR,
+                TableStatements.renameTable(catalog.read().getTable("load"), "old"),
+                TableStatements.renameTable(catalog.read().getTable("staged"), "load"));
+        raiseVersion();
+        fixture.dropTable("load");
+
+        assertThatThrownBy(() -> catalog.execute(
+                        UndoCommands.restoreTable(ADMINISTRATOR, "load", Optional.of(beforeSwap), "restored")))
+                .isInstanceOf(ArimadbException.class);
     }
 
     private void raiseVersion() {

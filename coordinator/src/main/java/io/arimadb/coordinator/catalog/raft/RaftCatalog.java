@@ -356,6 +356,20 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     "the change may or may not be committed: "
                             + (isWaitAborted() ? createWaitFailure().getMessage() : describeMissingConfirmation()));
         }
+        saveConfirmedWorkers();
+    }
+
+    /** A single coordinator has no peer from which it could learn after a crash that its latest workers are witnesses. */
+    private void saveConfirmedWorkers() {
+        RaftNode current = getNode();
+        try {
+            if (current.getConfig().peers().size() == 1) {
+                current.getHistory().saveConfirmedWorkers();
+            }
+        } catch (IOException | ArimadbException e) {
+            // The commit is confirmed nevertheless, and PeerMonitor repeats the save and reports its failure.
+            LOGGER.debug("Cannot save the confirmed workers", e);
+        }
     }
 
     private boolean tryConfirmPosition(CatalogState state, Duration confirmationTimeout) {
@@ -500,6 +514,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                 > getNode().getConfirmedIndex()) {
             // Until this succeeds, commits depend on the previous set of workers too.
             var _ = tryConfirmPosition(getLocalState(), WITNESS_CHECK_INTERVAL);
+            saveConfirmedWorkers();
         } else {
             // A fit that nobody has read yet must stay readable if nodes fail next.
             var _ = tryConfirmState(getLocalState(), WITNESS_CHECK_INTERVAL);

@@ -554,6 +554,31 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void singleCoordinatorCountsNewWorkersAfterACrashThatFollowsTheirFirstCommit() throws IOException {
+        startClusterWithWorker(1);
+        createUser(0, "earlier");
+        // The shutdown saves that the commit had one witness.
+        cluster.stopNodes(0);
+        cluster.startNodes(0);
+        assertUserExists("earlier", 0);
+        try (FakeWitness second = new FakeWitness();
+                FakeWitness third = new FakeWitness()) {
+            second.registerWorker(cluster.getCatalog(0), "new", "second");
+            third.registerWorker(cluster.getCatalog(0), "new", "third");
+            createUser(0, "acknowledged");
+            Map<Path, byte[]> historyAtCrash = cluster.copyFile(0, "disk-history");
+            cluster.stopNodes(0);
+            CatalogCluster.restoreFiles(historyAtCrash);
+            worker.isDown = true;
+
+            cluster.startNodes(0);
+
+            assertUserExists("acknowledged", 0);
+            createUser(0, "later");
+        }
+    }
+
+    @Test
     void singleCoordinatorRevealsTheLossOfACommitThatOnlyOneOfTwoWorkersSaved() throws IOException {
         startClusterWithWorker(1);
         try (FakeWitness second = new FakeWitness()) {

@@ -48,7 +48,7 @@ public final class DiskHistoryStore {
     private CatalogPosition position;
     private boolean hasLostEntries;
     private volatile Optional<IOException> saveFailure = Optional.empty();
-    private StoredDiskHistory saved;
+    private volatile StoredDiskHistory saved;
     private volatile CoordinatorSet coordinators;
     private boolean isLogResetPending;
     private boolean isClosed;
@@ -355,6 +355,14 @@ public final class DiskHistoryStore {
             }
             saveFailure = Optional.empty();
             recordSavedBounds(current);
+        }
+    }
+
+    /** Saves the confirmed commit if it has workers that the saved one lacks. Without it, the survey after a crash needs the earlier workers. */
+    public void saveConfirmedWorkers() throws IOException {
+        if (getConfirmedCommit().getLastWorkerId()
+                > saved.getHistory().getConfirmedCommit().getLastWorkerId()) {
+            saveChanges();
         }
     }
 
