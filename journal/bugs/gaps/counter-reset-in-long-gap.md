@@ -21,4 +21,4 @@ instead of 0.75. That window's readings are those of a counter. In `draws_counte
 
 Any other jump in a gap of 321 to 1,024 readings is spread too.
 
-**Tests.** `GapRecoveryTest.jumpInALongGapGetsNoAutocorrelation` fits the likelihood. `GapRobustnessTest.drainingTankIsNoCounterReset` passes.
+**Tests.** `GapRecoveryTest.jumpInALongGapGetsNoAutocorrelation` fits the likelihood. `GapRobustnessTest.drainingTankIsNoCounterReset` passes, and `counterResetInALongGapGetsNoAutocorrelation` is expected to fail.

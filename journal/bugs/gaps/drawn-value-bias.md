@@ -44,7 +44,7 @@ Constant weights between the knots did not help a series with a trend, which is 
 **Cost.** The draws of such a series took about three times as long, and seven times if the weights are negative. Those of feeders and of vic_elec barely changed.
 
 **Limit.** The last row is a series of differences, whose sum is nearly constant. Its coefficient moves by up to 0.04, because each error of a draw stays in that sum. The fix of the next section
-lowers that bias, but does not remove it. `GapSamplerTest.biasOfASlowMaRootOfAStationarySeriesIsWithinItsDocumentedLimit` bounds it.
+lowers that bias, but does not remove it. `GapSamplerTest.gapsDoNotBiasASlowMaRootOfAStationarySeries` is expected to fail.
 
 ## Slow roots at other frequencies
 
@@ -128,7 +128,7 @@ So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_
 
 **Limits**, all with 10% missing singly:
 
-- A root of 0.98, probably because one window's readings cannot tell it from 0.96. `biasOfAVerySlowPositiveMaRootIsWithinItsDocumentedLimit` bounds it. One root for all windows is untried: each write would then change all draws.
+- A root of 0.98, probably because one window's readings cannot tell it from 0.96. `denseGapsDoNotBiasAVerySlowPositiveMaRoot` is expected to fail. One root for all windows is untried: each write would then change all draws.
 - A root of -0.95 with `d = 0`, as above.
 
 Slow seasonal factors and series of few seasons have [their own entry](draws-lack-seasons.md).
@@ -138,7 +138,7 @@ Slow seasonal factors and series of few seasons have [their own entry](draws-lac
 **Limit.** A few jumps between feeders are a third of the sum of squares, and one of them is worth three standard errors. A long run hides how large its jump
 was. Drawing through it loses the jump. Fewer drawn rows concentrate the daily cycle into it. Detecting the shift from the two sides' block means, and keeping it in one
 step, reversed the sign of the error, since the run's ends are not at the low load of midnight as the true jump is. That also
-risks false jumps in a random walk, so it was not kept. `GapSamplerTest.errorOfLongRunsThatHideJumpsBetweenFeedersIsWithinItsDocumentedLimit` bounds it.
+risks false jumps in a random walk, so it was not kept. `GapSamplerTest.longRunsThatHideJumpsBetweenFeedersStayWithinThreeStandardErrors` is expected to fail.
 
 **The readings do not determine the complete fit.** The fourth attempt was to measure, by least squares in NumPy, what a better draw could reach. Each row fills the runs of 900 with
 knowledge that no fit has, on six patterns with 22 to 40 hidden jumps.

@@ -45,7 +45,7 @@ The last column includes [the test of two jumps together](jump-after-stray-readi
 **Cost.** Such a window is drawn twice.
 
 **Limit.** With two seasons or fewer, or about 20 rows after the first season, the variance can still be 1.1 to 3 times too large. Some rows then have no equation in either direction of time. With under 12 readings
-beyond one season, nothing changed. `biasOfASeriesOfUnderTwoSeasonsIsWithinItsDocumentedLimit` bounds it.
+beyond one season, nothing changed. `gapsDoNotBiasASeriesOfUnderTwoSeasons` is expected to fail.
 
 ## Slow seasonal MA factors
 
@@ -67,4 +67,4 @@ beyond one season, nothing changed. `biasOfASeriesOfUnderTwoSeasonsIsWithinItsDo
 
 **Cost.** Two more fits for each such segment, and twice the draws if the profile wins.
 
-**Limit.** The last two rows, which neither one season nor a fixed profile describes, and longer gaps. `biasOfASeasonalMaFactorOfAVeryLongPeriodIsWithinItsDocumentedLimit` bounds it.
+**Limit.** The last two rows, which neither one season nor a fixed profile describes, and longer gaps. `gapsDoNotBiasAWeakSeasonalMaFactorOfAVeryLongPeriod` is expected to fail.

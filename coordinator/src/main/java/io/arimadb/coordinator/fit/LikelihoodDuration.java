@@ -27,7 +27,7 @@ final class LikelihoodDuration {
                 / coreCount;
         return filledRowCount == 0 || seconds <= SECONDS_PER_MINUTE
                 ? ""
-                : " (the missing readings make this search take about %d min; on_gap => 'draw' is faster, but biased)"
+                : " (the missing readings make this search take about %d min; on_gap => 'draw' is faster, but can move a coefficient by up to 90 standard errors)"
                         .formatted(Math.round(seconds / SECONDS_PER_MINUTE));
     }
 }

@@ -13,7 +13,7 @@ class LikelihoodDurationTest {
     @Test
     void longSeasonalSeriesWithDenseGapsNamesTheDraws() {
         assertThat(LikelihoodDuration.formatNotice(WEEKLY, 3_000_000_000L, 30_000_000, 100))
-                .contains(" min; on_gap => 'draw'");
+                .contains(" min; on_gap => 'draw'", "90 standard errors");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.arimadb.model.draw;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.arimadb.model.TestSeries.integrateValues;
 import static io.arimadb.model.TestSeries.simulateArma;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -482,6 +483,20 @@ class GapRobustnessTest {
         Arrays.fill(values, start + OUTAGE_LENGTH / 2, start + OUTAGE_LENGTH / 2 + strayCount, 0);
 
         assertThat(fitOrder(values, "(2,0,0)").getMean()).isCloseTo(90_000, within(1000.0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/gaps/counter-reset-in-long-gap.md", withExceptions = AssertionError.class)
+    void counterResetInALongGapGetsNoAutocorrelation() {
+        double[] totals = integrateValues(generateLoad(20_000, 1));
+        double[] values = IntStream.range(0, totals.length)
+                .mapToDouble(row -> totals[row] - (row < 10_000 ? 0 : totals[10_000]))
+                .toArray();
+        FittedModel expected = fitOrder(values, "(1,1,0)");
+        Arrays.fill(values, 9700, 10_300, Double.NaN);
+
+        assertThat(fitOrder(values, "(1,1,0)").coefficients()[0])
+                .isCloseTo(expected.coefficients()[0], within(expected.standardErrors()[0]));
     }
 
     /** Compares the forecasts from the same readings, since those that are missing would move any model's. */

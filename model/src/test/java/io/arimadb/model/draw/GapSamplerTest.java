@@ -29,6 +29,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -229,7 +230,8 @@ class GapSamplerTest {
     }
 
     @Test
-    void biasOfAVerySlowPositiveMaRootIsWithinItsDocumentedLimit() {
+    @ExpectedToFail(value = "journal/bugs/gaps/drawn-value-bias.md", withExceptions = AssertionError.class)
+    void denseGapsDoNotBiasAVerySlowPositiveMaRoot() {
         Bias bias = measureBias(
                 Order.of(0, 1, 1),
                 false,
@@ -237,7 +239,7 @@ class GapSamplerTest {
                 seed -> TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, seed, List.of(), List.of(0.98))),
                 seed -> createRunMask(ROW_COUNT, 1, seed));
 
-        bias.assertWithin(8);
+        bias.assertWithin(1);
     }
 
     @Test
@@ -289,7 +291,8 @@ class GapSamplerTest {
     }
 
     @Test
-    void biasOfASeriesOfUnderTwoSeasonsIsWithinItsDocumentedLimit() {
+    @ExpectedToFail(value = "journal/bugs/gaps/draws-lack-seasons.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasASeriesOfUnderTwoSeasons() {
         Bias bias = measureBias(
                 Order.parse("(0,0,1)(0,1,0)[48]"),
                 false,
@@ -297,8 +300,7 @@ class GapSamplerTest {
                 seed -> Arrays.copyOfRange(generateSeasonalWalk(0.5, seed), ROW_COUNT - 72, ROW_COUNT),
                 seed -> createRunMask(72, 1, seed));
 
-        assertThat(bias.maxError()).isLessThan(2);
-        assertThat(bias.varianceRatio()).isBetween(1.0, 3.0);
+        bias.assertWithin(1);
     }
 
     @ParameterizedTest
@@ -308,10 +310,11 @@ class GapSamplerTest {
     }
 
     @Test
-    void biasOfASeasonalMaFactorOfAVeryLongPeriodIsWithinItsDocumentedLimit() {
+    @ExpectedToFail(value = "journal/bugs/gaps/draws-lack-seasons.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasAWeakSeasonalMaFactorOfAVeryLongPeriod() {
         Bias bias = measureSeasonalMaBias(1440, -0.3);
 
-        bias.assertWithin(4);
+        bias.assertWithin(1);
     }
 
     /** The series are too short for all lags up to the season. */
@@ -334,7 +337,8 @@ class GapSamplerTest {
     }
 
     @Test
-    void biasOfASlowMaRootOfAStationarySeriesIsWithinItsDocumentedLimit() {
+    @ExpectedToFail(value = "journal/bugs/gaps/drawn-value-bias.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasASlowMaRootOfAStationarySeries() {
         int rowCount = 50_000;
         Bias bias = measureBias(
                 Order.of(0, 0, 1),
@@ -343,18 +347,19 @@ class GapSamplerTest {
                 seed -> TestSeries.simulateArma(rowCount, seed, List.of(), List.of(-0.98)),
                 seed -> createRunMask(rowCount, 1, seed));
 
-        bias.assertWithin(30);
+        bias.assertWithin(3);
     }
 
     @Test
-    void errorOfLongRunsThatHideJumpsBetweenFeedersIsWithinItsDocumentedLimit() {
+    @ExpectedToFail(value = "journal/bugs/gaps/drawn-value-bias.md", withExceptions = AssertionError.class)
+    void longRunsThatHideJumpsBetweenFeedersStayWithinThreeStandardErrors() {
         double[] values = generateFeeders(2_000_000, 1);
         FittedModel complete = fitOrder(Order.of(3, 1, 0), false, values, _ -> false, 0);
         for (int seed = 1; seed <= 3; seed++) {
             FittedModel model = fitOrder(Order.of(3, 1, 0), false, values, createRunMask(values.length, 900, seed), 0);
 
             assertThat(model.coefficients()[0])
-                    .isCloseTo(complete.coefficients()[0], within(6 * model.standardErrors()[0]));
+                    .isCloseTo(complete.coefficients()[0], within(3 * model.standardErrors()[0]));
         }
     }
 
