@@ -9,12 +9,15 @@ import io.arimadb.coordinator.recovery.WorkerSurvey;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncommittedTailTest {
     private static final String TABLE = "load";
@@ -81,8 +84,7 @@ class UncommittedTailTest {
 
     @Test
     void keepsADeletionThatAStoredBlockFollows() {
-        var _ = recordState(() ->
-                fixture.commitStatements(ADMINISTRATOR, TableStatements.deleteRange(getTable(), new KeyRange(0, 9))));
+        recordDeletion();
         BlockId insertedId = recordState(() -> fixture.appendRows(TABLE, 100, 199));
 
         assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId)).isEqualTo(2);
@@ -92,8 +94,7 @@ class UncommittedTailTest {
 
     @Test
     void operatorMayKeepADeletionButNoReplacementWhoseBlockIsMissing() {
-        var _ = recordState(() ->
-                fixture.commitStatements(ADMINISTRATOR, TableStatements.deleteRange(getTable(), new KeyRange(0, 9))));
+        recordDeletion();
         var _ = recordState(() -> fixture.commitStatements(
                 ADMINISTRATOR,
                 TableStatements.deleteRange(getTable(), new KeyRange(10, 19)),
@@ -200,6 +201,50 @@ class UncommittedTailTest {
 
         assertThat(chooseIndexByLineage(0)).isZero();
         assertThat(chooseIndexByLineage(1, committedId)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a renamed table's blocks count as new, and so as proof of a commit",
+            withExceptions = AssertionError.class)
+    void renameDoesNotProveThatAnEarlierDeletionWasCommitted() {
+        recordDeletion();
+        fixture.commitStatements(ADMINISTRATOR, TableStatements.renameTable(getTable(), "renamed"));
+        states.add(catalog.read());
+
+        assertThat(UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId)))
+                .startsWith(states.getFirst());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restored table's blocks count as new, and so as proof of a commit",
+            withExceptions = AssertionError.class)
+    void restoredTableDoesNotProveThatAnEarlierDeletionWasCommitted() {
+        catalog.execute(UndoCommands.setRetention(ADMINISTRATOR, Duration.ofDays(1)));
+        recordDeletion();
+        catalog.execute(UndoCommands.restoreTable(ADMINISTRATOR, TABLE, Optional.empty(), "restored"));
+        states.add(catalog.read());
+
+        assertThat(UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId)))
+                .startsWith(states.getFirst());
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a discarded removal of rows ends the log", withExceptions = AssertionError.class)
+    void discardedDeletionOfASearchIsLeftOut() {
+        long searchId = fixture.submitSearch(ADMINISTRATOR, TABLE);
+        catalog.execute(CatalogCommands.cancelSearch(ADMINISTRATOR, searchId));
+        states.set(0, catalog.read());
+        catalog.execute(CatalogCommands.deleteSearch(ADMINISTRATOR, searchId));
+        states.add(catalog.read());
+
+        assertThat(chooseIndexByLineage(0, committedId)).isZero();
+    }
+
+    private void recordDeletion() {
+        fixture.commitStatements(ADMINISTRATOR, TableStatements.deleteRange(getTable(), new KeyRange(0, 9)));
+        states.add(catalog.read());
     }
 
     /** Gives each state its index as the position, in an incarnation that a later leader ended at {@code lastCommittedIndex}. */

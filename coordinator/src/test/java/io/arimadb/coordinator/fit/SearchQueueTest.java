@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
@@ -121,6 +122,18 @@ class SearchQueueTest {
         addSearch(3, "third", 2, 1000, 12);
 
         assertThat(startSearches()).containsExactly(3L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the guarantee covers only a search of at most 4 fits",
+            withExceptions = AssertionError.class)
+    void searchOfManyOrdersStartsWhileAnotherOwnerHoldsTheMemory() {
+        load = new SearchQueue.Load(0);
+        addSearch(1, "busy", 1, 1000, 12);
+        addSearch(2, "second", 2, 1000, 12);
+
+        assertThat(startSearches()).contains(2L);
     }
 
     private void addSearch(long searchId, String owner, long tableId, long rowCount, int fitCount) {

@@ -4,22 +4,30 @@ import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.RowCursor;
+import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeResolution;
 import io.arimadb.storage.block.BlockEncoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Workers are lost for good, while a transaction is open or after its commit. */
 class LostReplicaTest extends MaintenanceTestBase {
@@ -144,6 +152,48 @@ class LostReplicaTest extends MaintenanceTestBase {
             transaction.commit();
         }
         assertKeys(List.of(1L, 3L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a block of many series covers all times of its partition",
+            withExceptions = ArimadbException.class)
+    void earlierTimesOfManySeriesStayReadableAfterALaterBlockIsLost() throws IOException {
+        startCluster(1, 1);
+        TableSchema schema = new TableSchema(
+                List.of(new Column("ts", ColumnType.BIGINT), new Column("meter", ColumnType.TEXT)),
+                0,
+                new PrimaryKey(1, TimeResolution.SECOND));
+        commit(transaction -> {
+            transaction.dropTable(TABLE);
+            transaction.createTable(TABLE, schema);
+        });
+        appendToThreeSeries(2);
+        cluster.addWorker();
+        cluster.stopWorker(1);
+        appendToThreeSeries(1);
+        long key = schema.getKeyCodec().encodeKey(1, 1);
+
+        try (Transaction transaction = cluster.begin();
+                ReadView view = transaction.openView();
+                RowCursor cursor = view.scanRows(new ScanRequest(
+                        TABLE,
+                        List.of(0),
+                        new KeyRange(key, key),
+                        ScanRequest.RowOrder.ASCENDING,
+                        ScanRequest.NO_LIMIT))) {
+            assertThat(cursor.readBatch()).extracting(RowBatch::getRowCount).isEqualTo(1);
+        }
+    }
+
+    private void appendToThreeSeries(long time) {
+        RowBatch.Builder rows = RowBatch.builder(getTable().schema().getColumnTypes());
+        for (String meter : List.of("a", "b", "c")) {
+            rows.appendLong(0, time);
+            rows.appendText(1, meter);
+            rows.endRow();
+        }
+        commit(transaction -> transaction.append(TABLE, rows.build()));
     }
 
     /** Also inserts the keys 10 and 11, which stay readable. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.catalog.RestorePoint;
 import io.arimadb.coordinator.catalog.UndoCommands;
 import io.arimadb.storage.BlockId;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restore points keep their blocks, and restored tables share them. */
 class RestorePointTest extends MaintenanceTestBase {
@@ -159,6 +161,45 @@ class RestorePointTest extends MaintenanceTestBase {
 
         runRoundsUntil(() -> cluster.membership.getWorkers().size() == 1);
         assertThat(listPoints()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a block counts as lost only if its workers are down",
+            withExceptions = AssertionError.class)
+    void pointWithLostRowsDoesNotKeepARunningWorkerDraining() throws IOException {
+        startRetainingCluster(1, 1);
+        insertKeys(1, 2);
+        replaceDisk(1);
+        cluster.addWorker();
+        commit(transaction -> transaction.dropTable(TABLE));
+
+        decommissionWorker(1);
+        runRounds(10);
+
+        assertThat(cluster.membership.getStatus(1)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the points are discarded before the live workers' blocks are listed",
+            withExceptions = AssertionError.class)
+    void pointStaysWhileALiveWorkerHasAnUnrecordedCopyOfItsBlock() throws IOException {
+        startRetainingCluster(2, 1);
+        BlockId blockId = insertKeys(1, 2);
+        int holderId = getReplicas(blockId).getFirst();
+        int replacedId = 3 - holderId;
+        deleteKeys(1, 2);
+        // A recovery returns to a catalog from before the block was moved.
+        cluster.catalog.execute(CatalogCommands.changeReplicas(
+                cluster.catalog.execute(CatalogCommands.beginTransaction()),
+                List.of(new ReplicaChange(blockId, List.of(replacedId), List.of(holderId)))));
+        cluster.stopWorker(replacedId);
+
+        decommissionWorker(replacedId);
+        runRounds(3);
+
+        assertThat(listPoints()).hasSize(1);
     }
 
     private void startRetainingCluster(int workerCount, int replicationFactor) throws IOException {

@@ -1,9 +1,11 @@
 package io.arimadb.coordinator.maintenance;
 
+import static io.arimadb.coordinator.catalog.UserIdentity.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.arimadb.coordinator.catalog.CatalogCodec;
+import io.arimadb.coordinator.catalog.UndoCommands;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.InProcessCluster;
@@ -13,13 +15,16 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a stopped coordinator needs the blocks that its catalog lists. */
 class RetentionTest extends MaintenanceTestBase {
@@ -270,6 +275,28 @@ class RetentionTest extends MaintenanceTestBase {
 
         assertThat(catchUpIndexes).containsExactly(retirementIndex);
         assertThat(getReplicas(blockId)).containsExactly(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a shared block is always retired as needed for a recovery",
+            withExceptions = AssertionError.class)
+    void sharedBlockHasTheLimitsOfADeletedOneOnceItsTableIsDropped() throws IOException {
+        startCluster(1, 1);
+        cluster.catalog.execute(UndoCommands.setRetention(FIRST_ADMINISTRATOR, Duration.ofDays(1)));
+        BlockId blockId = insertKeys(1, 100);
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(1, 1))));
+        cluster.catalog.execute(UndoCommands.restoreTable(FIRST_ADMINISTRATOR, TABLE, Optional.empty(), "copy"));
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        for (String name : List.of("copy", TABLE)) {
+            commit(transaction -> transaction.dropTable(name));
+            cluster.catalog.execute(UndoCommands.purgeTable(FIRST_ADMINISTRATOR, name));
+        }
+
+        reportNearlyFullWorker();
+        runRounds(3);
+
+        assertThat(getReplicas(blockId)).isEmpty();
     }
 
     /** Returns whether a table of one-row blocks is compacted. */

@@ -26,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The test decides when the block of each batch is written, and the outcome of its record. */
 class GroupCommitterTest {
@@ -142,6 +143,26 @@ class GroupCommitterTest {
         batch.commit();
 
         commits.subList(0, 2).forEach(Commit::assertSuccess);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a discarded batch takes new members, each of which can discard it again",
+            withExceptions = AssertionError.class)
+    void transactionsOfADiscardedBatchAreNotExposedToLaterCancellations() {
+        List<Commit> commits = startBatchOfThree();
+        Batch discarded = takeBatch(1, 2, 3);
+        Commit later = queueCommit(4);
+        commits.get(1).thread().interrupt();
+        commits.get(1).assertCode(ErrorCode.QUERY_CANCELED);
+        discarded.commit();
+
+        Batch repeated = requireNonNull(Uninterruptibles.takeUninterruptibly(batches));
+        later.thread().interrupt();
+        later.assertCode(ErrorCode.QUERY_CANCELED);
+        commits.forEach(commit -> commit.thread().interrupt());
+
+        assertThat(repeated.keys()).doesNotContain(4L);
     }
 
     private static TableSnapshot createTable(String name) {

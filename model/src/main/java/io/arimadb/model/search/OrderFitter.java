@@ -91,7 +91,10 @@ public final class OrderFitter {
         } catch (ArimadbException e) {
             if (e.getCode() == ErrorCode.LIMIT_EXCEEDED && canDraw) {
                 throw new ArimadbException(
-                        e.getCode(), e.getMessage() + "; on_gap => 'draw' may need less, but can move a coefficient by up to 90 standard errors", e);
+                        e.getCode(),
+                        e.getMessage()
+                                + "; on_gap => 'draw' may need less, but can move a coefficient by up to 90 standard errors",
+                        e);
             }
             throw e;
         }

@@ -1,6 +1,5 @@
 package io.arimadb.model.draw;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.arimadb.model.TestSeries.integrateValues;
 import static io.arimadb.model.TestSeries.simulateArma;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few missing or stray readings barely move a fit, its rank or its forecast. NaN marks a missing reading. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlterTableTest extends SqlTestBase {
     private static final String KEYED_TABLE =
@@ -162,5 +163,21 @@ class AlterTableTest extends SqlTestBase {
         execute(KEYED_TABLE);
         assertSqlError(expectedSqlState, () -> execute("ALTER TABLE " + change));
         assertThat(queryRows("SELECT * FROM t ORDER BY v")).containsExactly("b|1|1", "a|1|2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "ADD COLUMN copies the rows of its snapshot, and conflicts with any later commit",
+            withExceptions = SQLException.class)
+    void addsAColumnWhileARowIsCommitted() throws SQLException {
+        execute(KEYED_TABLE);
+        execute("BEGIN; ALTER TABLE t ADD note text");
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute(other, "INSERT INTO t VALUES ('c', 2, 3)");
+        }
+
+        execute("COMMIT");
+
+        assertThat(queryRows("SELECT * FROM t WHERE v = 3")).containsExactly("c|2|3|null");
     }
 }

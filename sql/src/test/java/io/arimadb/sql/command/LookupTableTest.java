@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -80,5 +81,16 @@ class LookupTableTest extends SqlTestBase {
 
         assertThat(queryRows("SELECT t.*, count(*) FROM u JOIN t USING (feeder) GROUP BY 1, 2 ORDER BY 1"))
                 .containsExactly("f0|16.5|10", "f1|14.5|10", "f2|15.5|10");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "all rows have one hidden key, whose changed rows are limited to 32 MiB",
+            withExceptions = SQLException.class)
+    void updatesAllRowsOfALargeTableWithoutAPrimaryKey() throws SQLException {
+        execute(
+                "CREATE TABLE t AS SELECT repeat('n', 500) || i AS name, 'a' AS feeder FROM generate_series(1, 40000) i");
+
+        assertThat(execute("UPDATE t SET feeder = 'b'")).isEqualTo(40_000);
     }
 }

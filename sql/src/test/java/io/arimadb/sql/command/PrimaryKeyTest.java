@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 
@@ -319,5 +320,48 @@ class PrimaryKeyTest extends SqlTestBase {
         assertSqlError("23505", () -> execute("INSERT INTO t SELECT 401, max(ts) FROM t"));
         assertThatThrownBy(() -> execute("SELECT * FROM arima_fit('t', 'value', '(1,0,0)')"))
                 .hasMessageContaining("series_id");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "one tombstone covers the later times of the series between the first and the last",
+            withExceptions = SQLException.class)
+    void updateOfManyAdjacentSeriesDoesNotConflictWithALaterReading() throws SQLException {
+        execute("CREATE TABLE t (meter int, ts bigint, n int, PRIMARY KEY (meter, ts))");
+        execute("INSERT INTO t SELECT i % 100, i / 100, 1 FROM generate_series(0, 4799) i");
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN; UPDATE t SET n = 2 WHERE ts < 48");
+            execute(other, "INSERT INTO t VALUES (5, 48, 1)");
+            execute("COMMIT");
+        }
+
+        assertThat(queryRows("SELECT n, count(*) FROM t GROUP BY n ORDER BY n")).containsExactly("1|1", "2|4800");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a batch is sized by the proposed rows, and refused for its stored rows",
+            withExceptions = SQLException.class)
+    void upsertsANarrowColumnOfWideRows() throws SQLException {
+        execute("CREATE TABLE t (ts bigint PRIMARY KEY, n int, note text)");
+        execute("INSERT INTO t SELECT i, 1, repeat('n', 1000) || i FROM generate_series(1, 40000) i");
+
+        assertThat(
+                        execute(
+                                "INSERT INTO t SELECT i, 2 FROM generate_series(1, 40000) i ON CONFLICT (ts) DO UPDATE SET n = excluded.n"))
+                .isEqualTo(40_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "series ids are committed apart from their transaction",
+            withExceptions = SQLException.class)
+    void seriesOfARolledBackTransactionDoNotCountTowardsTheLimit() throws SQLException {
+        execute(
+                "CREATE TABLE t (meter text, ts timestamp, PRIMARY KEY (meter, ts)) WITH (time_resolution = 'microsecond')");
+        execute("INSERT INTO t VALUES ('first', '2024-01-01')");
+        execute("BEGIN; INSERT INTO t SELECT 'wrong' || i, '2024-01-01' FROM generate_series(1, 2047) i; ROLLBACK");
+
+        assertThat(execute("INSERT INTO t VALUES ('second', '2024-01-01')")).isOne();
     }
 }

@@ -11,10 +11,13 @@ import java.io.StringWriter;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -232,5 +235,28 @@ class WriteStatementTest extends SqlTestBase {
             assertThat(queryRows("TABLE t")).as(condition).containsExactlyInAnyOrderElementsOf(expectedRows);
             execute("ROLLBACK");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the old and the new row together count towards the limit of 1,600 columns",
+            withExceptions = SQLException.class)
+    void updatesATableOf900Columns() throws SQLException {
+        execute(IntStream.range(0, 900)
+                .mapToObj("meter%d float8"::formatted)
+                .collect(Collectors.joining(", ", "CREATE TABLE t (ts bigint, ", ")")));
+        execute("INSERT INTO t (ts, meter1) VALUES (1, 1), (2, 2)");
+
+        assertThat(execute("UPDATE t SET meter1 = 5 WHERE ts = 1")).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the parser lacks CONTINUE IDENTITY", withExceptions = SQLException.class)
+    void acceptsTheTruncateOfPostgresFdw() throws SQLException {
+        execute("CREATE TABLE t AS SELECT 1::bigint AS ts");
+
+        execute("TRUNCATE public.t CONTINUE IDENTITY RESTRICT");
+
+        assertThat(queryRows("TABLE t")).isEmpty();
     }
 }

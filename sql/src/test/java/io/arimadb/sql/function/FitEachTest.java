@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FitEachTest extends KeyedTableTestBase {
     private static final List<String> FITTED_IDS = List.of("complete", "gaps", "long", "long with gaps");
@@ -247,5 +248,18 @@ class FitEachTest extends KeyedTableTestBase {
         execute("UPDATE models SET model_state = left(model_state, 40) || 'AAAA' || substr(model_state, 45)");
         assertSqlError("22023", () -> execute("SELECT arima_forecast_each('models')"))
                 .hasMessageContaining("model_state of series a");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a text id is not converted to the type of the series column",
+            withExceptions = AssertionError.class)
+    void modelsWithTextIdsFindSeriesWithIntegerIds() throws SQLException {
+        execute("SELECT arima_generate('u', 400, series_count => 2, ar => ARRAY[0.6])");
+        execute("SELECT arima_fit_each('u', 'value', '(1,0,0)', 'models')");
+        execute("DROP TABLE t; CREATE TABLE t AS SELECT series_id::text, model_state FROM models");
+
+        assertThat(queryRows("SELECT error FROM arima_forecast_each('t', 1, from_newest_rows => true)"))
+                .containsExactly("null", "null");
     }
 }

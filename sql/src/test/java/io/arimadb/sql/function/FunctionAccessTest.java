@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The transactions in which each function may run. */
 class FunctionAccessTest extends SqlTestBase {
@@ -70,6 +71,21 @@ class FunctionAccessTest extends SqlTestBase {
                 "madlib.arima_train('t', 'u', 'ts', 'value')",
                 "madlib.arima_forecast('access_model', 'u', 1)");
         assertRows("arima_forecast(:fit, 1)", "arima_roots(:fit)");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the source table is checked for uncommitted writes",
+            withExceptions = AssertionError.class)
+    void backtestRefusesARegressorTableWithUncommittedWrites() throws SQLException {
+        execute("CREATE TABLE u AS SELECT ts, sin(ts) AS x FROM t");
+        fitId = queryRows(
+                        "SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', regressors => ARRAY['x'], regressor_table => 'u', time_to => 399)")
+                .getFirst();
+
+        execute("BEGIN; UPDATE u SET x = 1000 * x");
+
+        assertRefused("25001", "arima_backtest(:fit, 5, 5)");
     }
 
     private void assertRefused(String expectedSqlState, String... calls) throws SQLException {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -120,6 +121,18 @@ class MadlibFunctionsTest extends SqlTestBase {
 
         assertSqlError("55000", () -> execute("SELECT madlib.arima_forecast('u', 'u_forecast', 1)"))
                 .hasMessageContaining("restored from another cluster");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "neither an identity nor a coefficient tells the fits apart",
+            withExceptions = AssertionError.class)
+    void modelTableWithoutIdentityAndCoefficientsIsRefused() throws SQLException {
+        try {
+            modelTableOfAnotherClusterIsRefused("(0,1,0)", 0, "{}");
+        } finally {
+            execute("DROP TABLE IF EXISTS u_forecast");
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGStatement;
 
 /** Checks the functions on an AR(1) model against its closed forms, which the queries compute. */
@@ -311,5 +312,33 @@ class ModelFunctionsTest extends SqlTestBase {
                 .containsExactly("1|0|null", "2|1|t");
         assertThat(queryModel("SELECT polynomial, period, round(real_part * :phi, 9) FROM arima_roots(:fit)"))
                 .containsExactly("ar|1|1.000000000");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the forecast requires the row count of the conditional sum of squares",
+            withExceptions = SQLException.class)
+    void forecastsFromTheNewestRowsOfAShortSeries() throws SQLException {
+        execute(
+                "CREATE TABLE u AS SELECT i AS ts, 100 + 10 * sin(i * pi() / 6) + sin(i * i) AS value FROM generate_series(0, 35) i");
+        String forecast = "SELECT round(forecast::numeric, 3) FROM arima_forecast(%s, 1, from_newest_rows => %s)";
+        String shortFitId = queryRows(
+                        "SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)(1,1,1)[12]', method => 'ml')")
+                .getFirst();
+        List<String> expected = queryRows(forecast.formatted(shortFitId, false));
+
+        assertThat(queryRows(forecast.formatted(shortFitId, true))).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the search does not converge on nearly collinear terms",
+            withExceptions = AssertionError.class)
+    void fitsAnnualFourierTermsToAHundredDays() throws SQLException {
+        execute(
+                "CREATE TABLE u AS SELECT i AS ts, round((300 + 20 * sin(i / 9.0) + 10 * sin(i * i))::numeric, 1) AS value FROM generate_series(0, 99) i");
+
+        assertThat(queryRows("SELECT status, error FROM arima_fit('u', 'value', '(1,0,0)', fourier => '365.25:4')"))
+                .containsExactly("complete|null");
     }
 }

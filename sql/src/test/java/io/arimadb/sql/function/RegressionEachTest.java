@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Regressions on each series of a table, on the workers' batches and on chunks, against tables that hold one series. */
 class RegressionEachTest extends KeyedTableTestBase {
@@ -131,5 +132,20 @@ class RegressionEachTest extends KeyedTableTestBase {
         assertThat(queryRows(query.formatted(", regressors => ARRAY['x']")))
                 .allMatch(row -> row.contains("|complete|"))
                 .isEqualTo(queryRows(query.formatted(WEATHER)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a regressor that is 0 on all rows of a series fails its fits",
+            withExceptions = AssertionError.class)
+    void seriesThatStartsAfterTheOnlyHolidayGetsAModel() throws SQLException {
+        insertSeries("new", 800, "i >= 400");
+        execute("CREATE TABLE u AS SELECT ts, (ts < '2024-01-02')::int AS holiday FROM each_weather");
+
+        execute(
+                "SELECT arima_fit_each('t', 'value', '(1,0,0)', 'models', regressors => ARRAY['holiday'], regressor_table => 'u')");
+
+        assertThat(queryRows("SELECT status, error FROM models WHERE series_id = 'new'"))
+                .containsExactly("complete|null");
     }
 }

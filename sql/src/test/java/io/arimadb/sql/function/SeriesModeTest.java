@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeriesModeTest extends KeyedTableTestBase {
     private static final String CONCATENATE = ", series_mode => 'concatenate'";
@@ -252,6 +253,31 @@ class SeriesModeTest extends KeyedTableTestBase {
         insertSeries("e", 100, "i % 2 = 0");
         assertThat(queryModels("t", CONCATENATE))
                 .allMatch(row -> row.contains("series a has the interval 1 hour, but series e has 2 hours"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the distance of two readings counts as their series' interval",
+            withExceptions = AssertionError.class)
+    void seriesOfTwoIrregularReadingsTakesTheIntervalOfTheOthers() throws SQLException {
+        insertSeries("a", 200, "true");
+        execute("INSERT INTO t VALUES ('new', '2024-01-05 00:00:01', 10), ('new', '2024-01-05 01:00:05', 11)");
+
+        assertThat(queryRows("SELECT status, error FROM arima_fit('t', 'value', '(1,0,0)'%s)".formatted(CONCATENATE)))
+                .containsExactly("complete|null");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the missing times of a long gap count towards the limit of chunks",
+            withExceptions = AssertionError.class)
+    void concatenatesSeriesWithAReadingDecadesBeforeTheOthers() throws SQLException {
+        execute("CREATE TABLE u (sensor int, ts bigint, value float8, PRIMARY KEY (sensor, ts))");
+        execute(
+                "INSERT INTO u SELECT s, CASE WHEN i = 0 THEN 0 ELSE 1700006400 + i END, sin(i * i + s) FROM generate_series(1, 100) s, generate_series(0, 50) i");
+
+        assertThat(queryRows("SELECT status, error FROM arima_fit('u', 'value', '(1,0,0)'%s)".formatted(CONCATENATE)))
+                .containsExactly("complete|null");
     }
 
     private static double[] parseNumbers(List<String> rows) {

@@ -2,6 +2,7 @@ package io.arimadb.sql.function;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.arimadb.sql.SqlTestBase;
 import java.sql.SQLException;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code time_zone}, {@code time_interval} and {@code time_origin}. The time of a test's row is an expression in its index {@code i}. */
 class TimeGridOptionsTest extends SqlTestBase {
@@ -139,6 +141,19 @@ class TimeGridOptionsTest extends SqlTestBase {
 
         assertThat(queryRows("SELECT count(*) FROM m_residual")).containsExactly("400");
         execute("ROLLBACK");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the time of a gap is formatted in UTC", withExceptions = AssertionError.class)
+    void namesAGapOnTheClockOfTheTimeZone() throws SQLException {
+        execute(
+                "CREATE TABLE u AS SELECT timestamptz '2024-01-01 00:00+11' + i * interval '1 hour' AS ts, sin(i * i) AS value FROM generate_series(0, 199) i WHERE i <> 100");
+
+        assertThat(
+                        queryRows(
+                                "SELECT error FROM arima_fit('u', 'value', '(1,0,0)', on_gap => 'error', time_zone => 'Australia/Melbourne')"))
+                .singleElement(STRING)
+                .contains("gap after time 2024-01-05 03:00");
     }
 
     private void createTable(int rowCount, String timeExpression) throws SQLException {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No pushdown changes a result: each query gives the same rows when a subquery hides the table from it, and when
  * the workers run fragments of it. */
@@ -207,5 +208,35 @@ class PushdownEquivalenceTest extends SqlTestBase {
         assertThat(queryRows("""
                 WITH draw AS (SELECT floor(random() * 1000) AS x)
                 SELECT ts = (SELECT x FROM draw) FROM t WHERE ts = (SELECT x FROM draw)""")).containsExactly("t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the workers compute a join's key before WHERE", withExceptions = SQLException.class)
+    void whereGuardsTheKeyOfAJoinOnTheWorkers() throws SQLException {
+        execute("""
+                CREATE TABLE t AS SELECT i AS ts, CASE WHEN i % 100 = 0 THEN 'unknown' ELSE (i % 10)::text END AS device
+                    FROM generate_series(1, 1000) i;
+                CREATE TABLE u AS SELECT i AS meter_id FROM generate_series(0, 9) i""");
+
+        assertThat(queryWithFragments(
+                        "SELECT count(*) FROM t JOIN u ON meter_id = device::int WHERE device <> 'unknown'"))
+                .containsExactly("990");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the fragment planner inlines the chain, and its error is not caught",
+            withExceptions = SQLException.class)
+    void coordinatorComputesAChainOfCommonTablesThatIsTooLargeToInline() throws SQLException {
+        execute("SELECT arima_generate('t', 1000)");
+        StringBuilder steps = new StringBuilder("WITH step0 AS (SELECT ts, value FROM t)");
+        for (int index = 0; index < 10; index++) {
+            steps.append(
+                    ", step%d AS (SELECT ts, CASE WHEN value > %d AND value < %d THEN value END AS value FROM step%d)"
+                            .formatted(index + 1, index - 100, 100 - index, index));
+        }
+
+        assertThat(queryWithFragments(steps + " SELECT count(value) FROM step10"))
+                .containsExactly("1000");
     }
 }

@@ -13,6 +13,8 @@ import io.arimadb.sql.SqlServerConfig;
 import io.arimadb.sql.SqlTestBase;
 import io.arimadb.sql.server.SqlServer;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -28,6 +30,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.ssl.NonValidatingFactory;
 import org.postgresql.ssl.WrappedFactory;
@@ -185,6 +188,35 @@ class ConnectionSecurityTest extends SqlTestBase {
             execute(administrator, "SELECT pg_terminate_backend(%s)".formatted(processId));
 
             assertSqlError("57P01", () -> client.unwrap(PGConnection.class).getNotifications(300_000));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the server closes the TCP socket without a close_notify",
+            withExceptions = AssertionError.class)
+    void endsACancelRequestOverTlsWithAnAlert(@TempDir Path directory) throws Exception {
+        int sslRequestCode = 80_877_103;
+        int cancelRequestCode = 80_877_102;
+        int alertRecordType = 21;
+        try (SqlServer server = startServer(new SqlServerConfig(HOST, 0, createSelfSignedCertificate(directory)));
+                Socket socket = new Socket(HOST, server.getPort())) {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(8)
+                            .putInt(8)
+                            .putInt(sslRequestCode)
+                            .array());
+            assertThat(socket.getInputStream().read()).isEqualTo('S');
+            try (Socket encrypted = new Tls12Factory().createSocket(socket, HOST, server.getPort(), false)) {
+                encrypted
+                        .getOutputStream()
+                        .write(ByteBuffer.allocate(16)
+                                .putInt(16)
+                                .putInt(cancelRequestCode)
+                                .array());
+
+                assertThat(socket.getInputStream().read()).isEqualTo(alertRecordType);
+            }
         }
     }
 

@@ -8,8 +8,10 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.SqlTestBase;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undeclared parameter has the type of its first use, as in PostgreSQL 15. */
 class ParameterTypeTest extends SqlTestBase {
@@ -44,6 +46,12 @@ class ParameterTypeTest extends SqlTestBase {
             """)
     void firstUseDecides(String sql, PgType expectedType) throws Exception {
         assertThat(describeParameter(sql)).isEqualTo(expectedType);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a parameter in a select list is text", withExceptions = AssertionError.class)
+    void parameterThatAQueryInsertsHasTheTypeOfItsColumn() throws Exception {
+        assertThat(describeParameter("INSERT INTO u SELECT $1")).isEqualTo(PgType.DATE);
     }
 
     private static PgType describeParameter(String sql) throws Exception {

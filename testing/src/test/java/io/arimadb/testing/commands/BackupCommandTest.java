@@ -23,6 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 
@@ -103,6 +104,21 @@ class BackupCommandTest {
             assertThat(runSql(target, 0, "SELECT n FROM \"Typed\"")).containsExactly("4");
             assertThat(runSql(target, 0, "SELECT search_id, fit_id FROM arima_fit('series', 'value', '(1,0,0)')"))
                     .containsExactly("3", "14");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the command does not remove the schema", withExceptions = AssertionError.class)
+    void backsUpATableByItsQualifiedName() throws Exception {
+        ProcessCluster cluster = ProcessCluster.getShared();
+        runSql(cluster, 0, "CREATE TABLE qualified_backup (ts bigint)");
+        try {
+            Programs.Result result =
+                    runCommand(cluster, "backup --table public.qualified_backup", directory.resolve("table.backup"));
+
+            assertThat(result.exitCode()).as(result.stderr()).isZero();
+        } finally {
+            runSql(cluster, 0, "DROP TABLE qualified_backup");
         }
     }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An expression raises its error only for the rows that pass the conditions that precede it. */
 @Tag("process")
@@ -220,5 +221,11 @@ class GuardedEvaluationTest {
         assertThat(comparison.expected().isSuccess()).isFalse();
         assertThat(comparison.actual().sqlState())
                 .isEqualTo(comparison.expected().sqlState());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a guard does not reach across a subquery", withExceptions = AssertionError.class)
+    void outerQueryGuardsAColumnOfItsFromItem() {
+        guardsAClause("SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
     }
 }

@@ -12,10 +12,16 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that DuckDB plans incorrectly give PostgreSQL's rows, or are refused. */
 @Tag("process")
 class QueryPlanningTest {
+    private static final String RANGE_JOIN_OF_A_WINDOW = """
+            SELECT first_ts FROM tariffs JOIN (SELECT *, max(demand) OVER (PARTITION BY meter) AS peak FROM peaks) p
+                ON first_ts BETWEEN peak AND peak + 1
+            WHERE p.ts IN (2, 4, 6, 8, 10, 12, 14) ORDER BY 1""";
+
     private static ServerPair servers;
 
     @BeforeAll
@@ -147,10 +153,13 @@ class QueryPlanningTest {
 
     @Test
     void refusesARangeJoinOfAWindowResultThatIsFilteredByAnInList() {
-        assertRefused("""
-                SELECT first_ts FROM tariffs JOIN (SELECT *, max(demand) OVER (PARTITION BY meter) AS peak FROM peaks) p
-                    ON first_ts BETWEEN peak AND peak + 1
-                WHERE p.ts IN (2, 4, 6, 8, 10, 12, 14) ORDER BY 1""");
+        assertRefused(RANGE_JOIN_OF_A_WINDOW);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the query engine cannot plan it", withExceptions = AssertionError.class)
+    void computesARangeJoinOfAWindowResultThatIsFilteredByAnInList() {
+        assertEqualRows(RANGE_JOIN_OF_A_WINDOW);
     }
 
     @Test

@@ -25,10 +25,13 @@ import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.testing.ProcessCluster;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -37,6 +40,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster's answers on series with gaps and irregular times. The model's tests compare its own with R's. */
 @Tag("process")
@@ -159,6 +163,24 @@ class MissingReadingsTest {
                     .asString()
                     .contains("all 12 orders failed", "column \"zone\"")
                     .doesNotContain("on_duplicate");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the separators of the series count as missing readings",
+            withExceptions = SQLException.class)
+    void computesTheAutocorrelationsOfAPoolOfManyShortSeries() throws Exception {
+        // The shared cluster's chunks are too small for 512 series.
+        try (ProcessCluster cluster = ProcessCluster.start(1, 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+                Connection connection = cluster.connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("SELECT arima_generate('pool', 100000, series_count => 1000, ar => ARRAY[0.5])");
+
+            try (ResultSet result =
+                    statement.executeQuery("SELECT * FROM arima_acf('pool', 'value', series_mode => 'pool')")) {
+                assertThat(result.next()).isTrue();
+            }
         }
     }
 

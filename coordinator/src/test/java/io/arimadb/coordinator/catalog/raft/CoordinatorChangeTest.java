@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoordinatorChangeTest extends RaftCatalogTestBase {
     @Test
@@ -244,6 +245,41 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
         assertRefused(0, misspelled, "that coordinator's own --coordinators has");
         assertThat(cluster.getCatalog(0).read().getCoordinators().getGeneration())
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a coordinator does not request its own profile at the listed address",
+            withExceptions = AssertionError.class)
+    void refusesAWrongRaftAddressOfTheCallingCoordinator() throws IOException {
+        startCluster(1);
+        List<Peer> peers = cluster.listOwnAddresses(2);
+
+        assertRefused(
+                0, List.of(new Peer(peers.get(0).rpcAddress(), peers.get(1).raftAddress())), "coordinator 0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a coordinator with an empty disk stores the overridden addresses as if they were logged",
+            withExceptions = AssertionError.class)
+    void coordinatorWithAnEmptyDiskLogsTheOverriddenAddresses() throws IOException {
+        startCluster(1);
+        growTo(3);
+        createUser(0, "before");
+        assertUserExists("before", 1, 2);
+        cluster.stopNodes(0, 1, 2);
+        for (int id = 0; id < 3; id++) {
+            cluster.changeAddresses(id);
+        }
+        cluster.eraseDisk(0);
+        cluster.overridesAddresses = true;
+        cluster.startNodes(1, 2, 0);
+        assertUserExists("before", 0, 1, 2);
+
+        changeCoordinators(0, 3);
+
+        assertThat(cluster.getCatalog(0).read().getCoordinators().getPeers()).isEqualTo(cluster.listOwnAddresses(3));
     }
 
     private void growTo(int count) {

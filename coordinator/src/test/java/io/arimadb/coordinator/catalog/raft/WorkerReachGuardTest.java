@@ -5,18 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerReachGuardTest {
     @ParameterizedTest
     @CsvSource({"3, 0, true", "3, 6000, false", "2, 0, false"})
     void leaderYieldsOnlyToAHealthyPeerWithMoreWorkers(int peerWorkerCount, long diskDelayMillis, boolean isExpected) {
+        assertYielding(2, peerWorkerCount, diskDelayMillis, isExpected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the threshold is the replication factor, whatever the cluster's size",
+            withExceptions = AssertionError.class)
+    void leaderDoesNotYieldForThreeOfAThousandWorkers() {
+        assertYielding(997, 1000, 0, false);
+    }
+
+    private static void assertYielding(
+            int leaderWorkerCount, int peerWorkerCount, long diskDelayMillis, boolean isExpected) {
         AtomicLong clock = new AtomicLong();
         WorkerReachGuard guard = new WorkerReachGuard(clock::get);
         CoordinatorStatus leader = CoordinatorStatus.newBuilder()
                 .setLeader(true)
-                .setLiveWorkerCount(2)
+                .setLiveWorkerCount(leaderWorkerCount)
                 .build();
         CoordinatorStatus peer = CoordinatorStatus.newBuilder()
                 .setVoter(true)

@@ -18,6 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WitnessQuorumsTest {
     private static final WitnessQuorums QUORUMS = new WitnessQuorums(false);
@@ -104,6 +105,17 @@ class WitnessQuorumsTest {
                 }
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a quorum needs more workers than the other zones have",
+            withExceptions = AssertionError.class)
+    void lossOfAZoneWithMostWorkersBlocksNoCommit() {
+        CatalogState state = createCatalog(3, "aaabc").read();
+
+        assertThat(QUORUMS.confirmsCommit(state, toConfirmed(state), Set.of(4, 5)))
+                .isTrue();
     }
 
     private static void changeWorker(InMemoryCatalog catalog, Random random) {

@@ -1,0 +1,21 @@
+package io.arimadb.expression.evaluator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.common.ArimadbException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class LikePatternsTest {
+    @Test
+    @ExpectedToFail(value = "the match does not check for an interruption", withExceptions = AssertionError.class)
+    void interruptionEndsAQuadraticMatch() {
+        Thread.currentThread().interrupt();
+        try {
+            assertThatThrownBy(() -> LikePatterns.matchesPattern("a".repeat(6000), "%" + "a".repeat(3000) + "b"))
+                    .isInstanceOf(ArimadbException.class);
+        } finally {
+            var _ = Thread.interrupted();
+        }
+    }
+}
