@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts the current code on the data directories of a crashed cluster of each release, which the resource {@code
@@ -112,6 +113,26 @@ class UpgradeTest {
                 assertSeriesObjects(cluster);
                 assertKeyedTableAcceptsUpserts(cluster);
             }
+        }
+    }
+
+    @ExpectedToFail("a model from before cluster version 3 has no identity of its table")
+    @Test
+    void modelsOfEarlierReleaseFollowTheirRenamedTable() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.start(1, 1)) {
+            extractArchive(SERIES_ARCHIVE, cluster.getDirectory(), "expected");
+            Arimadb.runCommand(
+                            cluster.getClientEnvironment(),
+                            "restore",
+                            cluster.getDirectory().resolve("expected/cluster.backup"))
+                    .checkSuccess();
+            String query =
+                    "SELECT forecast FROM arima_forecast_each('models_log', 1, from_newest_rows => true) ORDER BY 1";
+            List<String> expected = runSql(cluster, 0, query);
+
+            runSql(cluster, 0, "ALTER TABLE meters_log RENAME TO renamed");
+
+            assertThat(runSql(cluster, 0, query)).isEqualTo(expected);
         }
     }
 
