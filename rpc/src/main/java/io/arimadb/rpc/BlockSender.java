@@ -1,5 +1,6 @@
 package io.arimadb.rpc;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
@@ -34,9 +35,19 @@ public final class BlockSender {
     private final Semaphore requestPermit = new Semaphore(1, true);
 
     /** One timeout after the worker's latest report of progress. */
-    private volatile Deadline progressDeadline = createDeadline(Duration.ZERO);
+    private volatile Deadline progressDeadline;
 
-    BlockSender() {}
+    private final Deadline.Ticker ticker;
+
+    BlockSender(Deadline.Ticker ticker) {
+        this.ticker = ticker;
+        progressDeadline = createDeadline(Duration.ZERO);
+    }
+
+    @VisibleForTesting
+    Deadline getProgressDeadline() {
+        return progressDeadline;
+    }
 
     /** Returns once {@code block} is durable. {@code timeout} restarts whenever the worker's queue advances. */
     public void writeBlock(Channel channel, BlockData block, Duration timeout) {
@@ -78,8 +89,8 @@ public final class BlockSender {
         }
     }
 
-    private static Deadline createDeadline(Duration timeout) {
-        return Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    private Deadline createDeadline(Duration timeout) {
+        return Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS, ticker);
     }
 
     /** One {@code StreamBlock} call. */

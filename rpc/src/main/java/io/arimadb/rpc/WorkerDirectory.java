@@ -1,5 +1,6 @@
 package io.arimadb.rpc;
 
+import io.grpc.Deadline;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.scheduler.Clock;
@@ -55,7 +56,7 @@ public final class WorkerDirectory {
     }
 
     public BlockSender getBlockSender(int workerId) {
-        return blockSenders.computeIfAbsent(workerId, _ -> new BlockSender());
+        return blockSenders.computeIfAbsent(workerId, _ -> new BlockSender(Deadline.getSystemTicker()));
     }
 
     public Channel getChannel(int workerId) {

@@ -1,5 +1,11 @@
 package io.arimadb.rpc;
 
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import io.grpc.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,7 +36,8 @@ class BlockSenderTest {
     private static final int BLOCK_BYTES = 100_000;
 
     private final BlockingQueue<ReceivedPart> receivedParts = new LinkedBlockingQueue<>();
-    private final BlockSender sender = new BlockSender();
+    private final ManualTicker ticker = new ManualTicker();
+    private final BlockSender sender = new BlockSender(ticker);
     private final TaskGroup<Boolean> writes = new TaskGroup<>();
     private final RpcChannels channels = new RpcChannels(null);
     private final RpcServer server =
@@ -61,6 +68,19 @@ class BlockSenderTest {
         }
     }
 
+    /** A write waits in real time for as long as remains on this ticker. */
+    private static final class ManualTicker extends Deadline.Ticker {
+        final AtomicLong nanos = new AtomicLong();
+        final Set<Thread> readingThreads = ConcurrentHashMap.newKeySet();
+
+        @Override
+        public long nanoTime() {
+            long nowNanos = nanos.get();
+            readingThreads.add(Thread.currentThread());
+            return nowNanos;
+        }
+    }
+
     @AfterEach
     void stopServer() {
         writes.close();
@@ -70,13 +90,17 @@ class BlockSenderTest {
 
     @Test
     void progressRestartsTheTimeoutsOfAllQueuedBlocks() throws Exception {
+        ticker.readingThreads.clear();
         for (int index = 0; index < 3; index++) {
-            startWrite(BLOCK_BYTES, Duration.ofSeconds(4));
+            startWrite(BLOCK_BYTES, LONG_TIMEOUT);
         }
+        await().forever().until(() -> ticker.readingThreads.size() == 3);
         ReceivedPart firstHeader = receivedParts.take();
         for (int reportIndex = 0; reportIndex < 20; reportIndex++) {
+            ticker.nanos.addAndGet(LONG_TIMEOUT.dividedBy(2).toNanos());
             firstHeader.sendState(State.QUEUE_ADVANCED);
-            Blocking.sleep(Duration.ofMillis(250));
+            await().forever()
+                    .until(() -> sender.getProgressDeadline().timeRemaining(TimeUnit.NANOSECONDS) == LONG_TIMEOUT.toNanos());
         }
         // Neither data nor a second header precedes the first reservation.
         assertThat(receivedParts).isEmpty();

@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import java.util.function.Supplier;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
@@ -29,7 +30,7 @@ final class BlockReceiver {
     private static final double PROGRESS_REPORTS_PER_SECOND = 1;
 
     private final MemoryBudget budget;
-    private final Duration leaseTimeout;
+    private final Supplier<Duration> leaseTimeout;
     private final Sink sink;
     private final int capacityBytes;
     private final Semaphore freeBytes;
@@ -42,7 +43,7 @@ final class BlockReceiver {
     }
 
     /** A reservation expires if no part arrives for {@code leaseTimeout}, so that a paused sender does not block the others. */
-    BlockReceiver(MemoryBudget budget, Duration leaseTimeout, Sink sink) {
+    BlockReceiver(MemoryBudget budget, Supplier<Duration> leaseTimeout, Sink sink) {
         this.budget = budget;
         this.leaseTimeout = leaseTimeout;
         this.sink = sink;
@@ -84,10 +85,11 @@ final class BlockReceiver {
         int reservedBytes = Math.min(header.getByteCount(), capacityBytes);
         reserveBytes(reservedBytes, observer);
         try (var _ = budget.chargeBytes("(transfers)", "receiving a block", header.getByteCount())) {
+            long leaseNanos = leaseTimeout.get().toNanos();
             sendState(observer, WriteStatus.State.RESERVED);
             byte[] bytes = new byte[header.getByteCount()];
             for (int offset = 0; offset < bytes.length; ) {
-                BlockPart part = parts.poll(leaseTimeout.toNanos(), TimeUnit.NANOSECONDS);
+                BlockPart part = parts.poll(leaseNanos, TimeUnit.NANOSECONDS);
                 if (part == null) {
                     // The transport discards the parts that arrive after the end of the call.
                     return WriteStatus.State.EXPIRED;

@@ -101,7 +101,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         BlockWriter writer = new BlockWriter(workers);
         receiver = new BlockReceiver(
                 budget,
-                LEASE_TIMEOUT,
+                () -> LEASE_TIMEOUT,
                 (bytes, keepsDiskReserve) -> runDiskCall(bytes.length, () -> store.write(bytes, keepsDiskReserve)));
         replicator = new BlockReplicator(store, diskId, workers, budget, bulkReader);
         compactor = new BlockCompactor(store, replicator, writer, executor, budget);

@@ -44,6 +44,7 @@ class BlockReceiverTest {
     private final List<byte[]> receivedBlocks = new CopyOnWriteArrayList<>();
     private final Semaphore diskPermits = new Semaphore(0);
     private BlockReceiver receiver;
+    private volatile Duration leaseTimeout = TIMEOUT;
 
     @AfterEach
     void stopWorkers() {
@@ -82,6 +83,8 @@ class BlockReceiverTest {
         diskPermits.release();
         var pausedCall = requestReservation(4 * BLOCK_BYTES);
         assertThat(pausedCall.read().getState()).isEqualTo(WriteStatus.State.RESERVED);
+        // Applies only to later reservations.
+        leaseTimeout = TIMEOUT;
         pausedCall.write(BlockPart.newBuilder()
                 .setData(ByteString.copyFrom(BLOCK.bytes()))
                 .build());
@@ -129,8 +132,9 @@ class BlockReceiverTest {
         return call;
     }
 
-    private void startReceiver(Duration leaseTimeout) {
-        receiver = new BlockReceiver(budget, leaseTimeout, (bytes, _) -> {
+    private void startReceiver(Duration initialLeaseTimeout) {
+        leaseTimeout = initialLeaseTimeout;
+        receiver = new BlockReceiver(budget, () -> leaseTimeout, (bytes, _) -> {
             receivedBlocks.add(bytes);
             diskPermits.acquireUninterruptibly();
         });
