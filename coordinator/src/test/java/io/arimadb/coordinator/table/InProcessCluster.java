@@ -108,7 +108,7 @@ public final class InProcessCluster implements AutoCloseable {
         startWorker(workerId, 0);
     }
 
-    /** Starts a stopped worker, and waits until it is live and knows the addresses of the workers that joined before it. */
+    /** Starts a stopped worker, and waits until it has joined and, unless it is paused, answers the coordinator. */
     public void startWorker(int workerId, long diskBudgetBytes) {
         PausableLink link = links.get(workerId - 1);
         Worker worker = Worker.start(new WorkerConfig(
@@ -125,6 +125,10 @@ public final class InProcessCluster implements AutoCloseable {
         link.setTargetPort(worker.getPort());
         runningWorkers.put(workerId, worker);
         waitUntil(() -> membership.isLive(workerId) && worker.isJoined());
+        if (!link.isPaused()) {
+            // Until the channel has reconnected, a commit would use a spare.
+            waitForResponse(() -> client.getStub(workerId).listBlocks(ListBlocksRequest.getDefaultInstance()));
+        }
     }
 
     /** Stops a worker and waits until the coordinator has noticed. */
@@ -157,10 +161,14 @@ public final class InProcessCluster implements AutoCloseable {
                 .setId(BlockMessages.toMessage(blockId))
                 .addAllSourceWorkerIds(sourceWorkerIds)
                 .build();
+        waitForResponse(() -> client.getStub(targetWorkerId).copyBlock(request));
+    }
+
+    private static void waitForResponse(Callable<?> call) {
         await().pollDelay(Duration.ZERO)
                 .atMost(TIMEOUT)
                 .ignoreExceptionsMatching(e -> RpcCalls.toException(e).getCode() == ErrorCode.UNAVAILABLE)
-                .until(() -> client.getStub(targetWorkerId).copyBlock(request) != null);
+                .until(() -> call.call() != null);
     }
 
     public static void waitUntil(Callable<Boolean> condition) {

@@ -168,7 +168,6 @@ class WorkerFailureTest {
             cluster.stopWorker(workerId);
             cluster.deleteDataDirectory(workerId);
             cluster.startWorker(workerId);
-            // Also waits for the coordinator's channel to reconnect. Until then, a commit would use a substitute.
             assertThat(cluster.listBlocks(workerId)).isEmpty();
         }
     }

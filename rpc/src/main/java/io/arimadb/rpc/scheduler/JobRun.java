@@ -1,5 +1,6 @@
 package io.arimadb.rpc.scheduler;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -60,8 +61,6 @@ final class JobRun implements JobState {
     private final Timer assignmentTimer = new Timer(this::assignTasks);
     private final Timer stragglerTimer = new Timer(this::hedgeStragglers);
     private final Timer stallTimer = new Timer(this::checkActivity);
-    private final long minHedgeDelayNanos = Duration.ofSeconds(Long.getLong(Scheduler.MIN_HEDGE_DELAY_PROPERTY, 0))
-            .toNanos();
 
     /** All tasks below this index are done. */
     private int doneIndexCount;
@@ -336,7 +335,8 @@ final class JobRun implements JobState {
 
         long getNanosUntilHedge() {
             long elapsedNanos = getElapsedNanos();
-            return Math.max(attempt.getHedgeDelayNanos(elapsedNanos), minHedgeDelayNanos) - elapsedNanos;
+            long minDelayNanos = TimeUnit.SECONDS.toNanos(Long.getLong(Scheduler.MIN_HEDGE_DELAY_PROPERTY, 0));
+            return Math.max(attempt.getHedgeDelayNanos(elapsedNanos), minDelayNanos) - elapsedNanos;
         }
 
         void startProbe() {

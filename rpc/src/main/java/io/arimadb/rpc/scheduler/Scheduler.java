@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
  */
 public final class Scheduler {
     /**
-     * The system property with the seconds before which no attempt of a new job is hedged. It lets a test check a
+     * The system property with the seconds before which no attempt, even of a running job, is hedged. It lets a test check a
      * placement or count work exactly on a loaded machine. It is 0 by default, since every stopped or slow worker would
      * otherwise delay each job this long (journal/exact-work-counts.md).
      */

@@ -1,5 +1,6 @@
 package io.arimadb.rpc.scheduler;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +44,27 @@ class SchedulerTest {
         assertThat(interrupted.join()).isTrue();
         assertThat(scheduler.getHealth().isPenalized(1)).isTrue();
         assertThat(scheduler.getHealth().isPenalized(2)).isFalse();
+    }
+
+    @Test
+    @Timeout(120)
+    void runningJobIsHedgedOnceTheMinimumDelayIsCleared() {
+        System.setProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY, "3600");
+        try {
+            int result = scheduler.callAnyWorker(List.of(1, 2), Duration.ofMillis(1), candidate -> {
+                if (candidate == 2) {
+                    assertThat(System.getProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY)).isNull();
+                    return candidate;
+                }
+                Blocking.sleep(Duration.ofMillis(100));
+                System.clearProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY);
+                return Blocking.await(new CompletableFuture<Integer>());
+            });
+
+            assertThat(result).isEqualTo(2);
+        } finally {
+            System.clearProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY);
+        }
     }
 
     @Test

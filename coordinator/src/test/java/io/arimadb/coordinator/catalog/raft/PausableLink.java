@@ -43,6 +43,10 @@ public final class PausableLink implements AutoCloseable {
         return listener.getLocalPort();
     }
 
+    public boolean isPaused() {
+        return paused;
+    }
+
     public void setPaused(boolean isPaused) {
         paused = isPaused;
     }
