@@ -46,8 +46,20 @@ class DriverFaultTest {
     }
 
     @BeforeEach
-    void startSearch() throws SQLException {
+    void startSearchOnAFollower() {
         cluster.startStoppedNodes();
+        // The leader drives the search itself if its followers are behind or slow at that moment.
+        await().atMost(TIMEOUT).pollInSameThread().until(() -> {
+            startSearch();
+            if (driverId == leaderId) {
+                cluster.getWorkers().getFirst().resume();
+                assertThat(waitForModels(leaderId, searchId)).isEqualTo(expectedModels);
+            }
+            return driverId != leaderId;
+        });
+    }
+
+    private void startSearch() throws SQLException {
         table = "series" + System.nanoTime();
         generateTable(table);
         leaderId = await().atMost(TIMEOUT)
