@@ -1,12 +1,12 @@
 package io.arimadb.rpc;
 
-import io.grpc.Deadline;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.rpc.scheduler.SystemClock;
 import io.grpc.Channel;
+import io.grpc.Deadline;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,13 +1,8 @@
 package io.arimadb.rpc;
 
-import static org.awaitility.Awaitility.await;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import io.grpc.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
@@ -19,12 +14,17 @@ import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.WriteStatus;
 import io.arimadb.rpc.proto.WriteStatus.State;
 import io.arimadb.rpc.scheduler.NoResponseException;
+import io.grpc.Deadline;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -100,7 +100,8 @@ class BlockSenderTest {
             ticker.nanos.addAndGet(LONG_TIMEOUT.dividedBy(2).toNanos());
             firstHeader.sendState(State.QUEUE_ADVANCED);
             await().forever()
-                    .until(() -> sender.getProgressDeadline().timeRemaining(TimeUnit.NANOSECONDS) == LONG_TIMEOUT.toNanos());
+                    .until(() ->
+                            sender.getProgressDeadline().timeRemaining(TimeUnit.NANOSECONDS) == LONG_TIMEOUT.toNanos());
         }
         // Neither data nor a second header precedes the first reservation.
         assertThat(receivedParts).isEmpty();

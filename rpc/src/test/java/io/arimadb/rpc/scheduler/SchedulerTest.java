@@ -1,6 +1,5 @@
 package io.arimadb.rpc.scheduler;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SchedulerTest {
     private static final Duration NEVER = Duration.ofDays(1);
@@ -53,7 +53,8 @@ class SchedulerTest {
         try {
             int result = scheduler.callAnyWorker(List.of(1, 2), Duration.ofMillis(1), candidate -> {
                 if (candidate == 2) {
-                    assertThat(System.getProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY)).isNull();
+                    assertThat(System.getProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY))
+                            .isNull();
                     return candidate;
                 }
                 Blocking.sleep(Duration.ofMillis(100));

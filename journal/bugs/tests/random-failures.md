@@ -1,0 +1,28 @@
+# Tests that could fail at random, or pass without testing
+
+A model that reviewed 0.6.0 found these by reading. None was seen to fail. The repetitions ran on 32 cores at a load of 100 to 180.
+
+| Cause | Fix | Check |
+|---|---|---|
+| Four benchmark scripts and `create-fixture` signaled pids of processes that might have exited | They signal only running jobs of their shell, or a process whose arguments name their cluster's directory | shellcheck, and 20 runs of `signals.bash` on stopped and killed jobs. The scripts themselves were not run |
+| A job read the minimum hedge delay at its start, so it could keep 120 s after a test had paused a worker | `JobRun` reads the property at each check | `SchedulerTest.runningJobIsHedgedOnceTheMinimumDelayIsCleared`, 20 times |
+| `InProcessCluster.startWorker` returned before the coordinator's channel had reconnected | It waits for a response, unless the worker is paused | Two tests of `RepairTest`, 20 times each |
+| `BlockSenderTest` gave healthy writes 4 s | The test controls the sender's clock. The queue lasts 10 timeouts instead of 1.25 | 20 times |
+| `BlockReceiverTest` gave the healthy writer a lease of 1 s | Only the paused sender's lease is short | 20 times |
+| The driver in `DriverFaultTest` could be the leader | The search is repeated until a follower drives it, and the models are checked each time | 20 executions, each with a follower at the first attempt |
+| `black_box_check` accepted any `23505` of an upsert transaction or of `load --replace` | Every `23505` needs an explanation. Four new corruptions are false ones | One run, below |
+| `black_box_check` upgraded from cluster version 1, which no longer exists | It upgrades from fd542058, and uses all features while the releases are mixed | The same run |
+
+The black-box run (seed 1, to 0f198f0d) was shortened to 20,000 long rows, the upgrade, one kill of workers and the final crash. It passed, with 35 errors `23505` and all 19 corruptions detected.
+
+The product's cost is one lookup of a system property in each check for stragglers, which was not timed.
+
+## Open
+
+| Test | State |
+|---|---|
+| `InProcessCluster` does not hedge by default | With hedging, 142 executions passed. At 75 a minute there was no time to repeat each of 103 tests 20 times, so the default is unchanged |
+| `CatchUpTest` and `DiskStallTest` assert an unchanged term in real time | They need an election timeout for each cluster, with faults that last longer by the same factor. Repeating until the term stays would be less strict |
+| `ManySeriesFaultTest` and `LikelihoodSearchTest` pass if the call ends before the kill | They should repeat the call until a kill hits it, as `DriverFaultTest` does |
+| `DriverFaults` continues with no call held, and may choose a coordinator that drives nothing | Unchanged |
+| `MixedReleasesTest` accepts a fit of the workload that fails in its repetition too | Unchanged |
