@@ -165,4 +165,5 @@ Each has its cause, its fix and its test.
 | [sql](bugs/sql) | Statements, queries and query processes |
 | [storage](bugs/storage) | Blocks, repair, clustering and decommissioning |
 | [stored-models](bugs/stored-models) | Applying a stored model to later rows |
+| [tests](bugs/tests) | Tests that failed at random, or passed without testing |
 | [time-grid](bugs/time-grid) | Intervals, time zones and forecast times |
