@@ -27,5 +27,4 @@ expressions would have refused queries that fit.
 | A million groups | 1.2, 0.6 | 0.9, 1.3 |
 | A text for each row | 0.9, 0.9 | 1.2, 1.6 |
 
-Other work on a worker waits while a task holds more than a share. A window with text results can cut its frames differently than in 0.6.0, so a statement whose output is recomputed by the other release during a
-rolling upgrade may fail with `XX000`.
+Other work on a worker waits while a task holds more than a share. A running aggregate with text results keeps them for every row [until cluster version 3](../sql/window-frames-differ-between-releases.md).

@@ -188,6 +188,7 @@ record DuplicateKeySearch(
                 List.of(new SortKey(0, /* isDescending= */ false, /* hasNullsFirst= */ false)), 1));
         try (PipelineRun run = new PipelineRun(
                         parts.getFirst().table().getClient(),
+                        parts.getFirst().table().getClusterVersion(),
                         _ -> input,
                         input.countRows(),
                         List.of(),

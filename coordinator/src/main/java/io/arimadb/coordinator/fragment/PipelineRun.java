@@ -14,6 +14,7 @@ import io.arimadb.expression.plan.Operator.Aggregation;
 import io.arimadb.expression.plan.Operator.Exchange;
 import io.arimadb.expression.plan.Operator.Window;
 import io.arimadb.expression.plan.Pipeline;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.fragment.OperatorMessages;
 import io.arimadb.rpc.proto.BroadcastMessage;
 import io.arimadb.rpc.proto.FragmentTask;
@@ -62,6 +63,7 @@ public final class PipelineRun implements AutoCloseable {
             Function<String, MemoryBudget.Reservation> reservationFactory) {
         this(
                 table.getClient(),
+                table.getClusterVersion(),
                 columns -> new ScanInput(table, filters, columns),
                 table.getStoredRowCount(),
                 broadcasts,
@@ -72,6 +74,7 @@ public final class PipelineRun implements AutoCloseable {
     /** @param scanFactory returns the input of the first fragment, given the columns that it reads */
     PipelineRun(
             BlockClient client,
+            ClusterVersion clusterVersion,
             Function<BitSet, FragmentInput> scanFactory,
             long scannedRowCount,
             List<BroadcastMessage> broadcasts,
@@ -82,6 +85,7 @@ public final class PipelineRun implements AutoCloseable {
         this.reservationFactory = reservationFactory;
         template = FragmentTask.newBuilder()
                 .setTimeZone(timeZone.getId())
+                .setStreamsWindowTexts(clusterVersion.isAtLeast(ClusterVersion.THIRD))
                 .setIsBatch(scannedRowCount > MAX_INTERACTIVE_ROW_COUNT)
                 .addAllBroadcastIds(Lists.transform(broadcasts, BroadcastMessage::getId))
                 .build();

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.table;
 
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockInput;
 import java.util.List;
@@ -14,6 +15,10 @@ public final class TableBlocks {
     TableBlocks(TableReader reader, boolean isEmpty) {
         this.reader = reader;
         blocks = isEmpty ? List.of() : reader.listBlocks();
+    }
+
+    public ClusterVersion getClusterVersion() {
+        return reader.getClusterVersion();
     }
 
     public BlockClient getClient() {

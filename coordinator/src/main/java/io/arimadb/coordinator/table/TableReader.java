@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TombstoneSelector;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.ScanBlockRequest;
@@ -81,6 +82,10 @@ final class TableReader {
     /** Returns the smallest range that encloses the keys. */
     KeyRange getRange() {
         return range;
+    }
+
+    ClusterVersion getClusterVersion() {
+        return latestState.get().getClusterVersion();
     }
 
     BlockClient getClient() {

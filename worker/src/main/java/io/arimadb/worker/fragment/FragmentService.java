@@ -195,6 +195,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
                 ZoneId.of(task.getTimeZone()),
                 Lists.transform(task.getBroadcastIdsList(), this::getBroadcast),
                 task.getExchangeInput().getHeapBytes(),
+                task.getStreamsWindowTexts(),
                 memory);
         BatchSource rows = input;
         for (OperatorMessage operator : task.getOperatorsList()) {

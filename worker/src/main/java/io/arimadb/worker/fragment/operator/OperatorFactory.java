@@ -24,12 +24,18 @@ public final class OperatorFactory {
     private final VectorEvaluator evaluator;
     private final List<BroadcastTable> broadcasts;
     private final long exchangeHeapBytes;
+    private final boolean streamsWindowTexts;
     private final TaskMemory memory;
     private long stateBytes;
 
     /** @param exchangeHeapBytes the expected heap of the task's input if that is an exchange, all of which its first operator may hold */
     public OperatorFactory(
-            ZoneId timeZone, List<BroadcastTable> broadcasts, long exchangeHeapBytes, TaskMemory memory) {
+            ZoneId timeZone,
+            List<BroadcastTable> broadcasts,
+            long exchangeHeapBytes,
+            boolean streamsWindowTexts,
+            TaskMemory memory) {
+        this.streamsWindowTexts = streamsWindowTexts;
         this.evaluator = new VectorEvaluator(timeZone, memory::addBytes);
         this.memory = memory;
         this.broadcasts = broadcasts;
@@ -62,7 +68,8 @@ public final class OperatorFactory {
             case FirstRows firstRows ->
                 new FirstRowsOperator(input, firstRows, firstRows.isFinal() ? exchangeHeapBytes : 0).trackRows(memory);
             case TopRows topRows -> new TopRowsOperator(input, topRows).trackRows(memory);
-            case Window window -> new WindowOperator(input, window, exchangeHeapBytes).trackRows(memory);
+            case Window window ->
+                new WindowOperator(input, window, exchangeHeapBytes, streamsWindowTexts, memory).trackRows(memory);
             case Exchange _ -> throw new IllegalArgumentException("an exchange is the output of a task");
         };
     }

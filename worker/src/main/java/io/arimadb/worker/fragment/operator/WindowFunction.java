@@ -3,30 +3,45 @@ package io.arimadb.worker.fragment.operator;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
+import io.arimadb.expression.plan.AggregateCall;
 import io.arimadb.expression.plan.WindowCall;
 import io.arimadb.expression.vector.ValueVector;
 import io.arimadb.storage.ColumnType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Computes one {@link WindowCall}, for ascending ranges of positions. It keeps one running state, and nothing for each row. */
+/** Computes one {@link WindowCall}, for ascending ranges of positions. It keeps one running state, and nothing for each row but {@link #storedTexts}. */
 final class WindowFunction {
+    /** The heap of a row's state and result, and of their indexes. */
+    private static final int STORED_ROW_BYTES = 40;
+
+    /** The heap of a string of up to 24 digits. A minimum or maximum shares its string with the input. */
+    private static final int STORED_SUM_BYTES = 64;
+
     private final WindowCall call;
     private final SortedPartitions partitions;
 
     /** Its only group has the values from the start of a partition to before {@link #nextPosition}. */
     private final Supplier<Accumulator> runningState;
 
+    /**
+     * The running texts of all positions in one vector, as in release 0.6.0, or null. The dictionary of a vector decides its estimated
+     * size, and so where frames end. Before cluster version 3, either release must be able to recompute the other's output byte for byte.
+     */
+    private final @Nullable Supplier<ValueVector> storedTexts;
+
     private int nextPosition;
 
     /** That of the row before {@link #nextPosition}. */
     private long rank;
 
-    WindowFunction(WindowCall call, SortedPartitions partitions) {
+    WindowFunction(WindowCall call, SortedPartitions partitions, boolean streamsTexts, TaskMemory memory) {
         this.call = call;
         this.partitions = partitions;
         runningState = Suppliers.memoize(() -> createAccumulator(1));
+        storedTexts = streamsTexts || !hasTextResults() ? null : Suppliers.memoize(() -> aggregateAllPrefixes(memory));
     }
 
     /** Returns the values for the positions from {@code start} to before {@code end}. */
@@ -52,9 +67,36 @@ final class WindowFunction {
             Arrays.setAll(rows, index -> firsts[index] > lasts[index] ? -1 : partitions.getRow(positions[index]));
             return getArgument().selectRowsOrNull(rows, rows.length);
         }
-        return call.startOffset() == -WindowCall.UNBOUNDED
-                ? aggregatePrefixes(firsts, lasts)
-                : aggregateFrames(firsts, lasts);
+        if (call.startOffset() != -WindowCall.UNBOUNDED) {
+            return aggregateFrames(firsts, lasts);
+        }
+        if (storedTexts == null) {
+            return aggregatePrefixes(firsts, lasts);
+        }
+        int emptyIndex = partitions.getBatch().getRowCount();
+        Arrays.setAll(lasts, index -> firsts[index] > lasts[index] ? emptyIndex : lasts[index]);
+        return storedTexts.get().selectRows(lasts, lasts.length);
+    }
+
+    private boolean hasTextResults() {
+        return call.kind() == WindowCall.Kind.AGGREGATE
+                && createAccumulator(1).computeResults(1).isText();
+    }
+
+    /** One more result follows those of the positions, for a frame without rows. */
+    private ValueVector aggregateAllPrefixes(TaskMemory memory) {
+        int rowCount = partitions.getBatch().getRowCount();
+        memory.addBytes((long) rowCount
+                * (STORED_ROW_BYTES + (call.argument().kind() == AggregateCall.Kind.SUM ? STORED_SUM_BYTES : 0)));
+        Accumulator accumulator = createAccumulator(rowCount + 1);
+        List<ValueVector> states = accumulator.getStates();
+        for (int position = 0; position < rowCount; position++) {
+            if (position > partitions.getPartitionStart(position)) {
+                accumulator.mergeState(position, states, position - 1);
+            }
+            addPosition(accumulator, position, position);
+        }
+        return accumulator.computeResults(rowCount + 1);
     }
 
     /** A filter may have skipped the positions before {@code start}. */

@@ -11,12 +11,16 @@ import java.util.List;
 final class WindowOperator extends BufferingOperator {
     private final Window plan;
     private final BatchBuilder rows;
+    private final boolean streamsTexts;
+    private final TaskMemory memory;
 
     /** @param inputBytes the estimated heap of all input rows */
-    WindowOperator(BatchSource input, Window plan, long inputBytes) {
+    WindowOperator(BatchSource input, Window plan, long inputBytes, boolean streamsTexts, TaskMemory memory) {
         super(input);
         rows = new BatchBuilder(inputBytes);
         this.plan = plan;
+        this.streamsTexts = streamsTexts;
+        this.memory = memory;
     }
 
     @Override
@@ -38,7 +42,7 @@ final class WindowOperator extends BufferingOperator {
         }
         SortedPartitions partitions = new SortedPartitions(batch, plan.keyIndexes(), new RowComparator(plan.order()));
         List<WindowFunction> functions = plan.calls().stream()
-                .map(call -> new WindowFunction(call, partitions))
+                .map(call -> new WindowFunction(call, partitions, streamsTexts, memory))
                 .toList();
         return generateSlices(batch.getRowCount(), start -> {
             int end = Math.min(batch.getRowCount(), start + VectorBatch.TARGET_ROW_COUNT);
