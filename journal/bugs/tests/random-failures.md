@@ -26,3 +26,6 @@ The product's cost is one lookup of a system property in each check for straggle
 | `ManySeriesFaultTest` and `LikelihoodSearchTest` pass if the call ends before the kill | They should repeat the call until a kill hits it, as `DriverFaultTest` does |
 | `DriverFaults` continues with no call held, and may choose a coordinator that drives nothing | Unchanged |
 | `MixedReleasesTest` accepts a fit of the workload that fails in its repetition too | Unchanged |
+
+`BlockReplicationTest.stalledDiskAcceptsALimitedNumberOfAbandonedCalls` failed once in a full run under load: JUnit could not delete its directory, most likely because an abandoned write was still queued.
+The test now renames that directory at its end, so a late write finds none. Tests also repeat a request for metrics until it is answered (`ProcessNode.waitForMetric`).

@@ -219,6 +219,8 @@ class BlockReplicationTest {
         }
 
         await().atMost(TIMEOUT).ignoreExceptions().until(() -> stub.writeBlock(block), _ -> true);
+        // An abandoned call that is still queued would write the block again while JUnit deletes the directory.
+        Files.move(directory.resolve("worker-0"), directory.resolve("unused"));
     }
 
     /** A canceled sort would otherwise release the reservation of the block that the disk thread still holds. */
