@@ -103,6 +103,20 @@ class NumericComparisonTest {
         assertEqualRows(minFragmentRows, queries);
     }
 
+    /** The scan evaluates the subquery once, and compares the column with its value. */
+    @ParameterizedTest
+    @ValueSource(strings = {"compared_integers WHERE n", "compared WHERE id"})
+    void comparesWithASubqueryOfAStoredNumeric(String tableAndColumn) throws SQLException {
+        List<String> queries = new ArrayList<>();
+        for (int time : List.of(1, 2, 4, 6, 11, 14, 15)) {
+            for (String operator : List.of("=", "<>", "<=")) {
+                queries.add("SELECT ts FROM %s %s (SELECT id FROM compared WHERE ts = %d) ORDER BY ts"
+                        .formatted(tableAndColumn, operator, time));
+            }
+        }
+        assertEqualRows(-1, queries);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"id = ?", "id < ?", "id >= ? OR ts < 0", "id IN (?, 0)"})
     void comparesWithParameters(String condition) throws SQLException {
@@ -129,9 +143,14 @@ class NumericComparisonTest {
                 List.of(ids));
     }
 
-    @Test
-    void deleteKeepsTheRowThatItsLiteralRoundsTo() {
-        ServerPair.Comparison deletion = servers.compareUpdate("DELETE FROM compared WHERE id = 871687120000000011");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM compared WHERE id = 871687120000000011",
+                "DELETE FROM compared_integers WHERE n = (SELECT id FROM compared WHERE ts = 1)"
+            })
+    void deleteKeepsARowThatOnlyRoundsToTheSameDouble(String sql) {
+        ServerPair.Comparison deletion = servers.compareUpdate(sql);
 
         assertThat(deletion.actual().rows())
                 .isEqualTo(deletion.expected().rows())

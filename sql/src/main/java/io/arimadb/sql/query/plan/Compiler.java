@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.bound.Value;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
@@ -244,10 +245,11 @@ final class Compiler implements Environment {
         boolean readsCommonTable = expression.containsMatch(node -> node.hasType("BASE_TABLE"));
         CompiledSelect select =
                 compileSelect(Nodes.createSelect(expression, readsCommonTable ? commonTables : List.of()));
-        PgType type = select.columns().getFirst().type();
+        ResultColumn column = select.columns().getFirst();
+        PgType type = column.getValueType();
         return new Constant(type, execution -> {
             try (RowCursor cursor = select.executor().apply(execution)) {
-                Value value = new Value(type, cursor.next() ? cursor.getValue(0) : null);
+                Value value = new Value(type, cursor.next() ? toExactValue(column, cursor.getValue(0)) : null);
                 if (cursor.next()) {
                     throw new ArimadbException(
                             ErrorCode.CARDINALITY_VIOLATION, "a function argument has more than one row");
@@ -255,6 +257,13 @@ final class Compiler implements Environment {
                 return value;
             }
         });
+    }
+
+    /** A stored numeric stands for the shortest decimal of its double, which a scan compares with an integer without rounding. */
+    private static @Nullable Object toExactValue(ResultColumn column, @Nullable Object value) {
+        return column.kind() == ResultColumn.Kind.STORED_NUMERIC && value instanceof Double number && Double.isFinite(number)
+                ? Casts.toBigDecimal(number)
+                : value;
     }
 
     /** Evaluates {@code constant} now, unless that could need a parameter value or have a side effect. */
