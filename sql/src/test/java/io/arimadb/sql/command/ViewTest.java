@@ -171,6 +171,14 @@ class ViewTest extends SqlTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"7 AS y", "7 AS x"})
+    void refusesToReadAnotherColumnAtThePositionOfAMissingOne(String nextColumns) throws SQLException {
+        execute("CREATE VIEW v AS SELECT a FROM t r(a); DROP TABLE t; CREATE TABLE t AS SELECT " + nextColumns);
+
+        assertSqlError("42703", () -> execute("TABLE v"));
+    }
+
     @Test
     void narrowsTheScanOfATableThatHasGainedAColumn() throws SQLException {
         execute("CREATE VIEW v AS TABLE t; ALTER TABLE t ADD note text");
@@ -269,6 +277,30 @@ class ViewTest extends SqlTestBase {
 
         assertThat(queryRows("SELECT (SELECT count(*) FROM v), (SELECT count(*) FROM w)"))
                 .containsExactly("2|3");
+    }
+
+    /** The type of the second call's time column is unknown until the statement runs. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            timestamptz '2024-01-01 00:00+00' + i * interval '1 hour' | time > '2024-01-09 10:00'                | 17
+            timestamptz '2024-01-01 00:00+00' + i * interval '1 hour' | time IN ('2024-01-09 04:00', 'other')    | 1
+            timestamptz '2024-01-01 00:00+00' + i * interval '1 hour' | time > '2024-01-09 10:00+00'             | 22
+            timestamp '2024-01-01' + i * interval '1 hour'            | time > '2024-01-09 10:00'                | 22
+            date '2024-01-01' + i                                     | time BETWEEN '2024-07-30' AND 'tomorrow' | 14
+            i                                                         | time > '210'                             | 14
+            """)
+    void comparesAForecastsTimeWithALiteralInItsOwnTimeZone(String time, String condition, String expectedCount)
+            throws SQLException {
+        execute("CREATE TABLE u AS SELECT %s AS ts, sin(i * i) AS y FROM generate_series(1, 200) s(i)".formatted(time));
+        String fitId =
+                queryRows("SELECT fit_id FROM arima_fit('u', 'y', '(1,0,0)')").getFirst();
+        execute("SET timezone = 'America/New_York'");
+        execute("""
+                CREATE VIEW v AS SELECT count(*) FROM (SELECT step FROM arima_forecast(%1$s, 1)) first_call,
+                    arima_forecast((SELECT %1$s), 24) WHERE %2$s""".formatted(fitId, condition));
+        execute("SET timezone = 'Asia/Kolkata'");
+
+        assertThat(queryRows("TABLE v")).containsExactly(expectedCount);
     }
 
     @Test

@@ -261,7 +261,9 @@ final class Compiler implements Environment {
 
     /** A stored numeric stands for the shortest decimal of its double, which a scan compares with an integer without rounding. */
     private static @Nullable Object toExactValue(ResultColumn column, @Nullable Object value) {
-        return column.kind() == ResultColumn.Kind.STORED_NUMERIC && value instanceof Double number && Double.isFinite(number)
+        return column.kind() == ResultColumn.Kind.STORED_NUMERIC
+                        && value instanceof Double number
+                        && Double.isFinite(number)
                 ? Casts.toBigDecimal(number)
                 : value;
     }

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
@@ -51,11 +52,29 @@ final class ViewExpansion {
         findView(table).stream()
                 .flatMap(view -> view.getRelationsList().stream())
                 .filter(relation -> relation.getName().equals(catalogName))
-                .map(relation -> relation.getColumnNamesList().stream()
-                        .filter(Set.copyOf(columnNames)::contains)
-                        .toList())
+                .map(relation -> listRemainingColumns(table, relation, Set.copyOf(columnNames)))
                 .filter(visibleNames -> !visibleNames.equals(columnNames))
                 .forEach(visibleNames -> table.setField(FromTranslator.VISIBLE_COLUMNS, visibleNames));
+    }
+
+    /** Throws if no column of {@code relation} remains, or if an alias of {@code table} would name another column than at CREATE VIEW. */
+    private static List<String> listRemainingColumns(
+            Node table, StoredView.Relation relation, Set<String> columnNames) {
+        List<String> boundNames = relation.getColumnNamesList();
+        List<String> remainingNames =
+                boundNames.stream().filter(columnNames::contains).toList();
+        int requiredCount = remainingNames.isEmpty()
+                ? 1
+                : table.getTexts("column_name_alias").size();
+        for (String name : Iterables.limit(boundNames, requiredCount)) {
+            if (!columnNames.contains(name)) {
+                throw new ArimadbException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "a view reads column \"%s\" of relation \"%s\", which no longer has it"
+                                .formatted(name, relation.getName()));
+            }
+        }
+        return remainingNames;
     }
 
     private Optional<StoredView> findView(Node node) {

@@ -1,8 +1,12 @@
 package io.arimadb.sql.query.syntax;
 
+import com.google.common.primitives.Longs;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.expression.type.DateTimeWords;
 import io.arimadb.expression.type.PgType;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 
@@ -41,6 +45,26 @@ public final class ViewLiterals {
         return type == PgType.TIMESTAMPTZ
                 ? type.formatText(type.parseText(absoluteText, ZoneId.of(literal.getText(TIME_ZONE))), ZoneOffset.UTC)
                 : absoluteText;
+    }
+
+    /**
+     * As {@link #convertText}, for a time whose type is unknown until the statement runs. The result has the local time and its offset,
+     * which a date and a timestamp ignore. An integer and a text that is no time are returned unchanged.
+     */
+    public static String convertTimeText(Node literal, String text) {
+        if (!literal.hasValue(TIME_ZONE) || Longs.tryParse(text.strip()) != null) {
+            return text;
+        }
+        String absoluteText = convertText(literal, text, PgType.TIMESTAMP);
+        ZoneId timeZone = ZoneId.of(literal.getText(TIME_ZONE));
+        try {
+            LocalDateTime local = (LocalDateTime) PgType.TIMESTAMP.parseText(absoluteText, timeZone);
+            Instant instant = (Instant) PgType.TIMESTAMPTZ.parseText(absoluteText, timeZone);
+            long offsetSeconds = local.toEpochSecond(ZoneOffset.UTC) - instant.getEpochSecond();
+            return PgType.TIMESTAMPTZ.formatText(instant, ZoneOffset.ofTotalSeconds(Math.toIntExact(offsetSeconds)));
+        } catch (ArimadbException e) {
+            return text;
+        }
     }
 
     /** PostgreSQL gives the elements of {@code ARRAY[...]::type[]} their type directly, whereas the translator casts an array of text. */

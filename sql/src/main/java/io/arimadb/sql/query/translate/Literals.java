@@ -47,9 +47,18 @@ public final class Literals {
         return Expr.createUntyped(
                 new BoundExpression.Constant(text, SqlType.of(PgType.UNKNOWN)),
                 text,
-                type -> type.isArray()
-                        ? parseArray(text, type, literal)
-                        : parseLiteral(ViewLiterals.convertText(literal, text, type.pgType()), type));
+                type -> resolveString(text, type, literal));
+    }
+
+    private static Expr resolveString(String text, SqlType type, Node literal) {
+        if (type.isArray()) {
+            return parseArray(text, type, literal);
+        }
+        if (!type.isTimeText()) {
+            return parseLiteral(ViewLiterals.convertText(literal, text, type.pgType()), type);
+        }
+        Expr timeText = createString(ViewLiterals.convertTimeText(literal, text));
+        return type.equals(TimeTexts.UNPARSED_TYPE) ? timeText : TimeTexts.normalizeValue(timeText, type);
     }
 
     private static Expr parseArray(String text, SqlType type, Node literal) {
@@ -116,9 +125,6 @@ public final class Literals {
     private static Expr parseLiteral(String text, SqlType type) {
         if (type.pgType() == PgType.RECORD) {
             throw Errors.createUnsupportedError("a record literal");
-        }
-        if (type.isTimeText()) {
-            return TimeTexts.normalizeValue(createString(text), type);
         }
         Object value = type.pgType().parseText(text, ZoneOffset.UTC);
         return switch (type.pgType()) {

@@ -12,6 +12,9 @@ public final class TimeTexts {
     /** With a source mask appended, it names the parameter that holds those calls' type names for {@link TimeKeys}. */
     public static final String TYPE_NAMES_PREFIX = "time_types_";
 
+    /** A string literal that is resolved to this type, which has no source, gives the text to parse as a time when the statement runs. */
+    static final SqlType UNPARSED_TYPE = SqlType.TIME_TEXT;
+
     private static final int SOURCE_BIT_COUNT = 29;
 
     private static final SqlType TEXT = SqlType.of(PgType.TEXT);
@@ -55,7 +58,9 @@ public final class TimeTexts {
         }
         return callFunction(
                 comparisonType.isMixedTimeText() ? "java_get_equality_key" : "java_get_order_key",
-                value,
+                value.literal() != null && value.resolver() != null
+                        ? value.resolver().apply(UNPARSED_TYPE)
+                        : value,
                 comparisonType);
     }
 
