@@ -63,7 +63,7 @@ public record Client(Connection connection) implements AutoCloseable {
 
     /** Removes the schema from public.NAME, unless a table has that whole name. */
     public String resolveTableName(String name) throws SQLException {
-        return name.startsWith(SCHEMA_PREFIX) && findSchema(name).isEmpty()
+        return name.startsWith(SCHEMA_PREFIX) && !hasTable(name)
                 ? name.substring(SCHEMA_PREFIX.length())
                 : name;
     }
@@ -84,8 +84,13 @@ public record Client(Connection connection) implements AutoCloseable {
         return findSchema(table).orElseThrow(() -> new InvalidInputException("table \"%s\" does not exist", table));
     }
 
+    /** Returns false for a view. */
+    public boolean hasTable(String table) throws SQLException {
+        return !describeTable(table).rows().isEmpty();
+    }
+
     public Optional<TableSchema> findSchema(String table) throws SQLException {
-        ResultTable tables = executeQuery("SELECT * FROM arimadb_tables WHERE table_name = " + quoteString(table));
+        ResultTable tables = describeTable(table);
         if (tables.rows().isEmpty()) {
             return Optional.empty();
         }
@@ -105,6 +110,10 @@ public record Client(Connection connection) implements AutoCloseable {
             return Optional.of(
                     new TableSchema(schema.columns(), schema.timeColumnIndex(), findPrimaryKey(tables, schema)));
         }
+    }
+
+    private ResultTable describeTable(String table) throws SQLException {
+        return executeQuery("SELECT * FROM arimadb_tables WHERE table_name = " + quoteString(table));
     }
 
     /** {@code table} is a row of arimadb_tables. */

@@ -11,6 +11,7 @@ import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.PartialFile;
 import io.arimadb.cli.client.UsageException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -74,7 +75,7 @@ public final class ExportCommand implements Callable<Integer> {
                     ? CharMatcher.whitespace().or(CharMatcher.is(';')).trimTrailingFrom(requireNonNull(query))
                     : "SELECT * FROM " + quoteIdentifier(tableName);
             // COPY of a table bypasses the query engine, and has no order. A query can end with a comment.
-            boolean isQuery = tableName == null || client.findSchema(tableName).isEmpty();
+            boolean isQuery = tableName == null || !client.hasTable(tableName);
             String copy = "COPY %s TO STDOUT "
                     .formatted(isQuery ? "(" + select + "\n)" : quoteIdentifier(requireNonNull(tableName)));
             rowCount = name.endsWith(".parquet")
@@ -100,6 +101,28 @@ public final class ExportCommand implements Callable<Integer> {
         // Both statements then see one definition of each table.
         client.connection().setAutoCommit(false);
         client.connection().setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+        try {
+            long rowCount = new ParquetWriter(describeColumns(client, select), client.getCopyManager().copyOut(copy), keepsOrder).writeFile(path);
+            client.connection().commit();
+            return rowCount;
+        } catch (SQLException e) {
+            if (!ErrorCode.FEATURE_NOT_SUPPORTED.getSqlState().equals(e.getSQLState())) {
+                throw e;
+            }
+        }
+        // Functions that fit or forecast need READ COMMITTED, in which a definition can change between the statements.
+        client.connection().rollback();
+        client.connection().setAutoCommit(true);
+        client.connection().setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        List<ExportedColumn> columns = describeColumns(client, select);
+        long rowCount = new ParquetWriter(columns, client.getCopyManager().copyOut(copy), keepsOrder).writeFile(path);
+        if (!describeColumns(client, select).equals(columns)) {
+            throw new InvalidInputException("the columns of the query changed during the export; run the command again");
+        }
+        return rowCount;
+    }
+
+    private static List<ExportedColumn> describeColumns(Client client, String select) throws SQLException {
         List<ExportedColumn> columns = new ArrayList<>();
         try (PreparedStatement statement = client.connection().prepareStatement(select)) {
             ResultSetMetaData metadata = statement.getMetaData();
@@ -111,9 +134,7 @@ public final class ExportCommand implements Callable<Integer> {
                         metadata.getColumnLabel(index), findType(metadata.getColumnTypeName(index))));
             }
         }
-        long rowCount = new ParquetWriter(columns, client.getCopyManager().copyOut(copy), keepsOrder).writeFile(path);
-        client.connection().commit();
-        return rowCount;
+        return columns;
     }
 
     private static PgType findType(String catalogName) {

@@ -109,6 +109,33 @@ class ExportCommandTest {
     }
 
     @Test
+    void writesForecastAsParquet() throws Exception {
+        client.executeQuery("SELECT * FROM arima_generate('exported_forecast', 200, ar => ARRAY[0.5])");
+        long fitId = client.executeQuery("SELECT fit_id FROM arima_fit('exported_forecast', 'value', '(1,0,0)')")
+                .getColumn("fit_id", Long.class)
+                .getFirst();
+
+        assertThat(runCommand(
+                                "export --query",
+                                "SELECT * FROM arima_forecast(%d, steps => 3)".formatted(fitId),
+                                directory.resolve("forecast.parquet"))
+                        .checkSuccess())
+                .startsWith("Wrote 3 rows");
+    }
+
+    @Test
+    void writesMadlibTables() throws Exception {
+        client.executeQuery("SELECT * FROM arima_generate('exported_source', 200, ar => ARRAY[0.5])");
+        client.executeQuery("SELECT madlib.arima_train('exported_source', 'exported_model', 'ts', 'value')");
+
+        assertThat(runCommand("export --table exported_model", directory.resolve("model.csv")).checkSuccess())
+                .startsWith("Wrote 1 rows");
+        assertThat(runCommand("export --table public.exported_model_summary", directory.resolve("summary.parquet"))
+                        .checkSuccess())
+                .startsWith("Wrote 1 rows");
+    }
+
+    @Test
     void failedQueryLeavesNoFile() throws Exception {
         Programs.Result result = runCommand(
                 "export --query",
