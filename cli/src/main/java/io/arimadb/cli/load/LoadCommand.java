@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -127,13 +128,26 @@ public final class LoadCommand implements Callable<Integer> {
         if (!createsTable) {
             checkSchema(loader);
         }
-        try {
-            loader.client().connection().commit();
-        } catch (SQLException e) {
-            throw Client.describeOutcome(
-                    e, "the rows were stored; to repeat the load without storing them twice, pass --replace");
-        }
+        commitTransaction(loader.client());
         return totals;
+    }
+
+    /** If the connection fails or a signal ends the process meanwhile, reports that the outcome is unknown. */
+    private static void commitTransaction(Client client) throws SQLException {
+        String outcome = "the rows were stored; to repeat the load without storing them twice, pass --replace";
+        AtomicBoolean isCommitting = new AtomicBoolean(true);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (isCommitting.get()) {
+                System.err.println(Client.describeOutcome(new SQLException("arimadb: interrupted during COMMIT"), outcome).getMessage());
+            }
+        }));
+        try {
+            client.connection().commit();
+        } catch (SQLException e) {
+            throw Client.describeOutcome(e, outcome);
+        } finally {
+            isCommitting.set(false);
+        }
     }
 
     private static void checkSchema(TableLoader loader) throws SQLException {

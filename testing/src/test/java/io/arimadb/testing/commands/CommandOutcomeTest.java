@@ -2,6 +2,7 @@ package io.arimadb.testing.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import io.arimadb.cli.client.Client;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.Programs;
@@ -107,6 +108,31 @@ class CommandOutcomeTest {
             assertThat(result.exitCode()).isEqualTo(1);
             assertThat(result.stderr()).contains("timed out").doesNotContain("without TLS");
         }
+    }
+
+    @Test
+    void signalDuringCommitReportsUnknownOutcome() throws Exception {
+        CompletableFuture<Process> loader = new CompletableFuture<>();
+        Path stderrFile = directory.resolve("stderr.txt");
+        try (StatementProxy proxy = new StatementProxy(
+                cluster.getSqlPort(0),
+                "COMMIT\0",
+                () -> {
+                    loader.get().destroy();
+                    loader.get().waitFor();
+                },
+                /* dropsReply= */ false)) {
+            ProcessBuilder builder = new ProcessBuilder(Arimadb.buildCommand(
+                            "load --table outcome_interrupted --host 127.0.0.1 --port " + proxy.getPort(),
+                            Files.writeString(directory.resolve("a.csv"), "ts,v\n1,2\n")))
+                    .redirectError(stderrFile.toFile());
+            builder.environment().putAll(cluster.getClientEnvironment());
+            builder.environment().put("PGPASSWORD", cluster.getPassword());
+            loader.complete(builder.start());
+
+            assertThat(loader.get().waitFor()).isNotZero();
+        }
+        assertThat(stderrFile).content().contains("It is unknown whether the rows were stored", "--replace");
     }
 
     private Programs.Result runCommand(String command) throws IOException {
