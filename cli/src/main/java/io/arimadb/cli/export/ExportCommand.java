@@ -102,7 +102,11 @@ public final class ExportCommand implements Callable<Integer> {
         client.connection().setAutoCommit(false);
         client.connection().setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
         try {
-            long rowCount = new ParquetWriter(describeColumns(client, select), client.getCopyManager().copyOut(copy), keepsOrder).writeFile(path);
+            long rowCount = new ParquetWriter(
+                            describeColumns(client, select),
+                            client.getCopyManager().copyOut(copy),
+                            keepsOrder)
+                    .writeFile(path);
             client.connection().commit();
             return rowCount;
         } catch (SQLException e) {
@@ -117,7 +121,8 @@ public final class ExportCommand implements Callable<Integer> {
         List<ExportedColumn> columns = describeColumns(client, select);
         long rowCount = new ParquetWriter(columns, client.getCopyManager().copyOut(copy), keepsOrder).writeFile(path);
         if (!describeColumns(client, select).equals(columns)) {
-            throw new InvalidInputException("the columns of the query changed during the export; run the command again");
+            throw new InvalidInputException(
+                    "the columns of the query changed during the export; run the command again");
         }
         return rowCount;
     }

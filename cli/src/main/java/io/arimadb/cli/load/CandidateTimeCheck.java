@@ -103,8 +103,9 @@ final class CandidateTimeCheck {
     private void checkOneAgrees(List<Candidate> alternatives) {
         if (!alternatives.isEmpty()
                 && alternatives.stream()
-                        .allMatch(
-                                candidate -> differences.containsKey(candidate) && !candidate.comparison.isExempt())) {
+                        .allMatch(candidate -> differences.containsKey(candidate)
+                                && !candidate.comparison.isExempt()
+                                && !candidate.comparison.isSubdivided())) {
             throw requireNonNull(differences.get(alternatives.getFirst()));
         }
     }

@@ -30,6 +30,7 @@ final class CellConverter {
     private final SourceFile file;
     private final int seriesColumnIndex;
     private final int periodColumn;
+    private final int timeOfDayColumn;
     private final DecimalSeparator decimalSeparator;
     private final NullMarkers nullMarkers;
 
@@ -48,11 +49,12 @@ final class CellConverter {
                         .map(Field::source)
                         .toList());
         nullMarkers = new NullMarkers(file.options(), decimalSeparator);
+        String timeOfDayName = file.options().timeOfDayColumn;
+        timeOfDayColumn = timeOfDayName == null ? ColumnMapping.ABSENT : file.getColumnIndex(timeOfDayName);
         hasAmbiguousPadding = file.options().textPadding == null
                 && (file.input().hasPaddedHeader()
                         || fields.stream()
-                                .filter(field ->
-                                        field.type() != ColumnType.TEXT && field.source() != ColumnMapping.ABSENT)
+                                .filter(field -> !storesCharacters(field) && field.source() != ColumnMapping.ABSENT)
                                 .anyMatch(field -> file.sample().stream()
                                         .anyMatch(row -> row.hasPadding(field.source())
                                                 && !row.getCell(field.source()).isEmpty())));
@@ -95,7 +97,7 @@ final class CellConverter {
         }
         ColumnVector column = new ColumnVector(field.type());
         if (storesCharacters(field)
-                && !(hasAmbiguousPadding && cells.findPaddedCells().isPresent())
+                && !(refusesPadding(field) && cells.findPaddedCells().isPresent())
                 && !(field.isIdentifier() && file.storesFloatingPoint(field.source()))) {
             CellTable paddedCells = cells.findPaddedCells().orElse(cells);
             String[] texts = new String[cells.getRowCount()];
@@ -152,7 +154,13 @@ final class CellConverter {
     private boolean storesCharacters(Field field) {
         return field.type() == ColumnType.TEXT
                 && field.source() != ColumnMapping.ABSENT
+                && field.source() != timeOfDayColumn
                 && !file.units().containsKey(field.source());
+    }
+
+    /** The table may hold a series with or without the spaces of its id, so either default could split it or merge two. */
+    private boolean refusesPadding(Field field) {
+        return hasAmbiguousPadding || (field.isIdentifier() && file.options().textPadding == null);
     }
 
     /** Refuses a {@code cell} that the type of {@code field} would accept although it may not be the value. */
@@ -161,12 +169,15 @@ final class CellConverter {
         if (row.hasDefect(source, Row.Defect.MISSING_RESULT)) {
             throw file.createCellError(row, source, CellAdvice.MISSING_RESULT);
         }
-        if (hasAmbiguousPadding && storesCharacters(field) && row.hasPadding(source)) {
+        if (refusesPadding(field) && storesCharacters(field) && row.hasPadding(source)) {
             throw file.createCellError(
                     row,
                     file.columnNames().get(source),
                     cell,
-                    "the file also has spaces around names, numbers or times, so these may not belong to the text; to remove them, pass --text-padding trim; to store them, pass --text-padding keep");
+                    (hasAmbiguousPadding
+                                    ? "the file also has spaces around names, numbers or times, so these may not belong to the text"
+                                    : "the spaces around this id would make it another series than the id without them")
+                            + "; to remove them, pass --text-padding trim; to store them, pass --text-padding keep");
         }
         // Only a number beyond the exact integers of its type has a positive exponent.
         if (field.isIdentifier()

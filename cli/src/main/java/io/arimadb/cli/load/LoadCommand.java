@@ -138,7 +138,9 @@ public final class LoadCommand implements Callable<Integer> {
         AtomicBoolean isCommitting = new AtomicBoolean(true);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (isCommitting.get()) {
-                System.err.println(Client.describeOutcome(new SQLException("arimadb: interrupted during COMMIT"), outcome).getMessage());
+                System.err.println(
+                        Client.describeOutcome(new SQLException("arimadb: interrupted during COMMIT"), outcome)
+                                .getMessage());
             }
         }));
         try {

@@ -219,7 +219,7 @@ final class LoadOptions {
             names = "--text-padding",
             paramLabel = "keep|trim",
             description =
-                    "What to do with the spaces around a text (default: keep, or refused if the file also pads names, numbers or times).")
+                    "What to do with the spaces around a text (default: keep, or refused in a series id and if the file also pads names, numbers or times).")
     @Nullable
     TextPadding textPadding;
 

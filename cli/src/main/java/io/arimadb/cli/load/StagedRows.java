@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The rows of the files in a table that exists only within the load's transaction, and the SQL that relates them to the
@@ -60,17 +61,17 @@ final class StagedRows {
 
     /** Inserts the rows into the table of the load, with {@code conflictClause}, and drops the table. */
     void moveRows(String conflictClause) throws SQLException {
+        List<Column> columns = target.schema().getNamedColumns();
+        // A direct cast from double precision to numeric would round to 15 digits.
+        String values = IntStream.range(0, columns.size())
+                .mapToObj(index -> "c" + index + (columns.get(index).declaredNumeric() ? "::text::numeric" : ""))
+                .collect(joining(", "));
         target.client()
-                .executeUpdate("INSERT INTO %s %s %s"
+                .executeUpdate("INSERT INTO %s SELECT %s FROM %s %s"
                         .formatted(
                                 quoteIdentifier(target.table()),
-                                formatSelect(target.schema()
-                                        .listColumnIndexes()
-                                        .subList(
-                                                0,
-                                                target.schema()
-                                                        .getNamedColumns()
-                                                        .size())),
+                                values,
+                                quoteIdentifier(stage.table()),
                                 conflictClause));
         target.client().executeUpdate("DROP TABLE " + quoteIdentifier(stage.table()));
     }

@@ -2,18 +2,23 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CandidateTimeCheckTest {
     private static final LocalDateTime START = LocalDateTime.parse("2024-05-14T18:00");
@@ -99,6 +104,62 @@ class CandidateTimeCheckTest {
                 "day,hour,received_at,v\n2024-05-14,1,2024-05-14 01:07,0\n2024-05-14,2,2024-05-14 02:11,1\n2024-05-14,3,2024-05-14 09:30,2\n");
 
         loadWithAdvice(file).assertIsSeries("2024-05-14T00:00", 60, 3);
+    }
+
+    @Test
+    void acceptsTimestampsThatSubdivideTheHours() throws Exception {
+        loadIntoNewTable(writeSeries("time,day,hour", "%1$tF %1$tR,%1$tF,%1$tk", 15))
+                .assertIsSeries(START.toString(), 15, ROW_COUNT);
+    }
+
+    @Test
+    void refusesAuditTimestampsWithinTheHours() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("data.csv"),
+                "day,hour,received_at,v\n2024-05-14,1,2024-05-14 01:00,0\n2024-05-14,2,2024-05-14 02:11,1\n2024-05-14,3,2024-05-14 03:04,2\n");
+
+        loadWithAdvice(file).assertIsSeries("2024-05-14T00:00", 60, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2024-10-27, true", "2024-10-27, false", "2024-03-31, true", "2024-03-31, false"})
+    void acceptsElapsedPeriodsAcrossClockChange(String date, boolean hasOffsets) throws Exception {
+        ZonedDateTime midnight = LocalDateTime.parse(date + "T00:00").atZone(ZoneId.of("Europe/London"));
+        List<String> lines = new ArrayList<>(List.of("start,day,period,v"));
+        for (int index = 0; index < ROW_COUNT; index++) {
+            ZonedDateTime start = midnight.plusMinutes(30L * index);
+            lines.add("%s,%s,%d,%d"
+                    .formatted(
+                            hasOffsets ? start.toOffsetDateTime() : start.toLocalDateTime(), date, index + 1, index));
+        }
+        Path file = Files.write(directory.resolve("data.csv"), lines);
+
+        (hasOffsets ? loadIntoNewTable(file) : loadIntoNewTable(file, "--time-zone=Europe/London"))
+                .assertIsSeries(
+                        LocalDateTime.ofInstant(midnight.toInstant(), ZoneId.of("UTC"))
+                                .toString(),
+                        30,
+                        ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, ROW_COUNT - 2})
+    void acceptsIntervalEndsAroundGap(int missingIndex) throws Exception {
+        Path file = writeSeries("start,end", "%1$tF %1$tR,%2$tF %2$tR", 60);
+        List<String> lines = new ArrayList<>(Files.readAllLines(file));
+        lines.remove(missingIndex + 1);
+
+        assertThat(loadIntoNewTable(Files.write(file, lines)).rows()).hasSize(ROW_COUNT - 1);
+    }
+
+    @ExpectedToFail("a timestamp that is constant in a file is exempt as the time of its export")
+    @Test
+    void refusesAuditTimestampBesideTheOnlyReadingTime() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("data.csv"),
+                "received_at,meter,start,v\n2024-05-14 21:10,A,2024-05-14 18:00,0\n2024-05-14 21:17,B,2024-05-14 18:00,1\n");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--time-column start");
     }
 
     @Test

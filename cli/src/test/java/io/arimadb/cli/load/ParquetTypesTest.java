@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParquetTypesTest {
     private static final String ZONE_OPTION = "--time-zone=Europe/Berlin";
@@ -39,6 +40,8 @@ class ParquetTypesTest {
             '-inf'::DOUBLE                                    | DOUBLE_PRECISION | -Infinity
             1234.567::DECIMAL(9, 3)                           | DOUBLE_PRECISION | 1234.567
             0.1::DECIMAL(38, 20)                              | DOUBLE_PRECISION | 0.1
+            0::DECIMAL(18, 18)                                | DOUBLE_PRECISION | 0
+            -0.25::DECIMAL(18, 18)                            | DOUBLE_PRECISION | -0.25
             true                                              | BOOLEAN          | t
             '1.10'                                            | TEXT             | 1.10
             '2024-01-31'                                      | TEXT             | 2024-01-31
@@ -124,6 +127,26 @@ class ParquetTypesTest {
 
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("column \"v\"", "precision above 38");
         assertThat(LoadedFile.loadWithAdvice(file).rows().getFirst()).endsWith("|12");
+    }
+
+    @ExpectedToFail("the types of all columns are checked, including those that the table lacks")
+    @Test
+    void ignoresAmbiguousTypeOfExtraColumn() throws Exception {
+        TableSchema schema = new TableSchema(List.of(new Column("day", ColumnType.DATE)), 0);
+        Path file = writeParquet(
+                "SELECT DATE '2024-01-31' AS day, TIMESTAMP '2024-07-01 10:00' AS written_at",
+                "(WRITE_TIMESTAMP_AS_INT96 true)");
+
+        assertThat(LoadedFile.loadIntoTable(schema, file, ZONE_OPTION).rows()).containsExactly("2024-01-31");
+    }
+
+    @ExpectedToFail("the directory names of a partitioned data set are not read")
+    @Test
+    void readsPartitionColumnFromDirectoryName() throws Exception {
+        Files.createDirectory(directory.resolve("meter=4101"));
+        Path file = writeParquet("meter=4101/part-0.parquet", "SELECT DATE '2024-01-31' AS day, 2.5 AS v", "");
+
+        assertThat(loadIntoNewTable(file).rows().getFirst()).contains("4101");
     }
 
     @Test

@@ -75,8 +75,37 @@ class TextPaddingTest {
         Path file = writeFile(
                 "meter,ts,v\nA,2024-11-03 00:00,1\nA,2024-11-03 01:00,2\nA ,2024-11-03 01:00,3\nA ,2024-11-03 02:00,4\n");
 
-        assertThatThrownBy(() -> loadWithSeriesColumns(null, List.of(0), file, "--time-zone=America/New_York"))
+        assertThatThrownBy(() -> loadWithSeriesColumns(
+                        null, List.of(0), file, "--time-zone=America/New_York", "--text-padding=keep"))
                 .hasMessageContaining("show this time twice");
+    }
+
+    /** The table may hold the series with or without the spaces, so either default can split it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"F1  ", "  7", "\"F1 \""})
+    void paddedSeriesIdNeedsOption(String cell) throws Exception {
+        Path file = writeFile("meter,ts,v\nF2,1,5\n" + cell + ",1,2\n");
+        String id = cell.replace("\"", "");
+
+        assertThatThrownBy(() -> loadWithSeriesColumns(null, List.of(0), file))
+                .hasMessageContainingAll("line 3", "--text-padding trim", "--text-padding keep");
+        assertThat(loadWithSeriesColumns(null, List.of(0), file, "--text-padding=keep")
+                        .rows())
+                .containsExactly("F2|1|5", id + "|1|2");
+        assertThat(loadWithSeriesColumns(null, List.of(0), file, "--text-padding=trim")
+                        .rows())
+                .containsExactly("F2|1|5", id.trim() + "|1|2");
+    }
+
+    @Test
+    void timeOfDayIsTrimmedAndShowsPaddedLayout() throws Exception {
+        Path file = writeFile("day,clock,v\n2024-01-31, 9:00,1\n");
+        assertThat(loadIntoNewTable(file, "--time-of-day-column=clock").rows())
+                .containsExactly("2024-01-31 09:00:00|9:00|1");
+
+        Path labeledFile = writeFile("day,clock,zone\n2024-01-31, 9:00, North\n");
+        assertThatThrownBy(() -> loadIntoNewTable(labeledFile, "--time-of-day-column=clock"))
+                .hasMessageContainingAll("\" North\"", "--text-padding trim");
     }
 
     private Path writeFile(String content) throws IOException {

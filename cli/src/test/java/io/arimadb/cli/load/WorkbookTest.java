@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkbookTest {
     private static final LocalDateTime START = LocalDateTime.parse("2024-01-31T00:00");
@@ -317,6 +318,20 @@ class WorkbookTest {
         replaceText(file, "xl/workbook.xml", "date1904=\"false\"", "date1904=\"true\"");
 
         assertThat(loadIntoNewTable(file, "--serial-dates").rows()).containsExactly("2024-01-31|5");
+    }
+
+    @ExpectedToFail("the source of the formula becomes the column name")
+    @Test
+    void refusesFormulaWithoutResultInHeader() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet sheet = workbook.newWorksheet("Load");
+            writeRow(sheet, 0, "ts");
+            sheet.formula(0, 1, "TRIM(Z1)");
+            writeRow(sheet, 1, "1", "2.5");
+        });
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--header-line=1"))
+                .hasMessageContaining("formula without its result");
     }
 
     private static void writeRow(Worksheet sheet, int row, String... cells) {

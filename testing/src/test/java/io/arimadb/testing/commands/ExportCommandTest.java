@@ -128,7 +128,8 @@ class ExportCommandTest {
         client.executeQuery("SELECT * FROM arima_generate('exported_source', 200, ar => ARRAY[0.5])");
         client.executeQuery("SELECT madlib.arima_train('exported_source', 'exported_model', 'ts', 'value')");
 
-        assertThat(runCommand("export --table exported_model", directory.resolve("model.csv")).checkSuccess())
+        assertThat(runCommand("export --table exported_model", directory.resolve("model.csv"))
+                        .checkSuccess())
                 .startsWith("Wrote 1 rows");
         assertThat(runCommand("export --table public.exported_model_summary", directory.resolve("summary.parquet"))
                         .checkSuccess())

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("process")
 class LoadCommandTest {
@@ -77,6 +78,19 @@ class LoadCommandTest {
             assertThat(client.executeQuery("SELECT * FROM load_numeric").getColumn("register", Double.class))
                     .containsExactly(0.30000000000000004);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"load_numeric_upsert, PRIMARY KEY, --replace", "load_numeric_range, '', --replace-range"})
+    void replacementKeepsDigitsOfNumericColumn(String table, String constraint, String option) throws Exception {
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate("CREATE TABLE %s (ts bigint %s, mw numeric)".formatted(table, constraint));
+            client.executeUpdate("INSERT INTO %s VALUES (1, 0)".formatted(table));
+        }
+        loadFiles("--table " + table + " " + option, "ts,mw\n1,1234567890123456\n2,0.30000000000000004\n")
+                .checkSuccess();
+
+        assertThat(readValues(table)).containsExactly(1234567890123456.0, 0.30000000000000004);
     }
 
     @Test
@@ -250,6 +264,62 @@ class LoadCommandTest {
                 .isEqualTo(IntStream.range(0, rowCount)
                         .mapToObj(key -> isCorrected.test(key) ? 2.0 : 1.0)
                         .toList());
+    }
+
+    @ExpectedToFail("the upsert proposes NULL for the absent column")
+    @Test
+    void replaceKeepsAbsentNotNullColumn() throws Exception {
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate(
+                    "CREATE TABLE load_not_null (ts bigint PRIMARY KEY, mw float8, quality text NOT NULL)");
+            client.executeUpdate("INSERT INTO load_not_null VALUES (1, 1, 'actual')");
+        }
+        loadFiles("--table load_not_null --replace", "ts,mw\n1,5\n").checkSuccess();
+
+        assertThat(readValues("load_not_null")).containsExactly(5.0);
+    }
+
+    @ExpectedToFail("a new table always has the time_resolution 'second'")
+    @Test
+    void createsTableOfSeriesWithUnixMilliseconds() throws Exception {
+        loadFiles(
+                        "--table load_milliseconds --series-columns meter --time-column ts",
+                        "meter,ts,mw\nA,1709251200000,1\nB,1709253000000,2\n")
+                .checkSuccess();
+
+        assertThat(readValues("load_milliseconds")).containsExactly(1.0, 2.0);
+    }
+
+    @ExpectedToFail("the sample of every file stays in memory")
+    @Test
+    void heapDoesNotGrowWithFileCount() throws Exception {
+        String rows = formatRows(IntStream.range(0, 1000), 1);
+        List<Path> files = new ArrayList<>();
+        for (int index = 0; index < 1000; index++) {
+            files.add(Files.writeString(directory.resolve(index + ".csv"), rows));
+        }
+
+        loadWithSmallHeap("--table load_many_files", files).checkSuccess();
+    }
+
+    @ExpectedToFail("all rows of a day with a clock change stay in memory")
+    @Test
+    void heapDoesNotGrowWithRowsOfClockChange() throws Exception {
+        List<String> lines = new ArrayList<>(List.of("meter,day,period,mw"));
+        for (int index = 0; index < 500_000; index++) {
+            lines.add("M" + index / 50 + ",2024-10-27," + (index % 50 + 1) + ",1");
+        }
+
+        loadWithSmallHeap(
+                        "--table load_clock_change --series-columns meter --period-column period --period-minutes 30 --time-zone Europe/London",
+                        List.of(Files.write(directory.resolve("day.csv"), lines)))
+                .checkSuccess();
+    }
+
+    private Programs.Result loadWithSmallHeap(String options, List<Path> files) throws IOException {
+        List<String> command = Arimadb.buildCommand("load " + options, files.toArray());
+        command.add(command.indexOf("-cp"), "-Xmx128m");
+        return Programs.run(cluster.getClientEnvironment(), command);
     }
 
     private static String formatRows(IntStream keys, int value) {

@@ -63,8 +63,12 @@ record ParquetColumn(
             case TEXT -> "%1$s";
             case null -> {
                 if (decimal.matches() && !decimal.group("scale").equals("0")) {
-                    // A number has one text, whatever the scale of its column.
-                    yield "rtrim(rtrim(%1$s::VARCHAR, '0'), '.')";
+                    // A number has one text, whatever the scale of its column. DuckDB omits the integer part if the
+                    // scale equals the precision.
+                    String text = decimal.group("scale").equals(decimal.group("precision"))
+                            ? "regexp_replace(%1$s::VARCHAR, '0?\\.', '0.')"
+                            : "%1$s::VARCHAR";
+                    yield "rtrim(rtrim(" + text + ", '0'), '.')";
                 }
                 yield isAdjustedTime && times == ParquetTimes.LOCAL ? "%1$s::TIME::VARCHAR" : "%1$s::VARCHAR";
             }
