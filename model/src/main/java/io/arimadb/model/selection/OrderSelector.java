@@ -56,6 +56,9 @@ public final class OrderSelector {
     /** What a period must lower the score by: about 1% of the residual variance. */
     private static final double MIN_PERIOD_GAIN = 0.01;
 
+    /** A pattern repeats if it has at least half of a season's variance. */
+    private static final double MIN_SEASON_CORRELATION = 0.5;
+
     /** So few rows cannot exclude a gain of that size, so they keep the periods of the calendar. Tests choose their differences. */
     private static final int MAX_SHORT_ROW_COUNT = 1000;
 
@@ -127,13 +130,15 @@ public final class OrderSelector {
                 return new Choice(List.of(), List.of(PLAIN_ORDER), false);
             }
             OrderSelector selector = new OrderSelector(input, PLAIN_ORDER, options);
-            // A gap that ends a segment of a plain order can be short for a long season.
+            // A gap that ends a segment of a plain order can be short for a long season. Its fill repeats that season, and a jump inside
+            // it becomes data, so only the shortest period is tested on such rows, and only if no segment has enough of its seasons.
+            List<Integer> shortestPeriod = selector.calendarPeriods.stream().limit(1).toList();
             hasUntestedPeriods.set(selector.series.hasLongGaps()
-                    && GapRule.of(createTemplate(0, selector.calendarPeriods, NO_PERIOD))
-                                    .maxShortLength()
+                    && shortestPeriod.stream().anyMatch(period -> period > selector.series.getSegmentLength() / Periods.MIN_SEASON_COUNT)
+                    && GapRule.of(createTemplate(0, shortestPeriod, NO_PERIOD)).maxShortLength()
                             > GapRule.of(PLAIN_ORDER).maxShortLength());
             return hasUntestedPeriods.get()
-                    ? new Choice(selector.calendarPeriods, List.of(), false)
+                    ? new Choice(shortestPeriod, List.of(), false)
                     : selector.choosePeriodsAndOrders(List.of(), input.plan);
         });
         if (hasUntestedPeriods.get()) {
@@ -192,31 +197,37 @@ public final class OrderSelector {
                 || isEstimableByModel.computeIfAbsent(model, _ -> LeastSquares.canEstimate(regression, model));
     }
 
-    /** Prefers the periods of the calendar. Only a series that shows none of them gets those of its autocorrelations, unless it is short. */
+    /** Prefers the periods of the calendar. Only a series that shows none of them gets those of its autocorrelations. */
     private List<Integer> choosePeriods() {
         List<Integer> periods = new ArrayList<>();
         List<Integer> coveredPeriods = calendarPeriods.stream()
-                .filter(period -> period <= series.getSegmentLength() / Periods.MIN_SEASON_COUNT)
+                .filter(period -> period <= series.getSegmentLength() / TESTED_SEASON_COUNT)
                 .toList();
         for (int period : coveredPeriods) {
             if (hasGain(periods, period, MAX_COMPETING_COEFFICIENT_COUNT, MIN_PERIOD_GAIN)) {
                 periods.add(period);
             }
         }
-        boolean keepsCalendar = isThirdVersion() && isShort() && !coveredPeriods.isEmpty();
-        List<Integer> shownPeriods = periods.isEmpty() && !keepsCalendar ? detectPeriods() : periods;
+        List<Integer> shownPeriods = periods.isEmpty() ? detectPeriods(isShort() && !coveredPeriods.isEmpty()) : periods;
         return shownPeriods.isEmpty() && isShort() ? coveredPeriods : shownPeriods;
     }
 
-    private List<Integer> detectPeriods() {
+    /** @param replacesCalendar whether the series otherwise keeps the calendar's periods, so that a score is too little evidence */
+    private List<Integer> detectPeriods(boolean replacesCalendar) {
         List<Integer> periods = new ArrayList<>();
         for (int count = 0; count < MAX_PERIOD_COUNT && periods.size() == count; count++) {
             Periods.detectPeriod(series, count == 0 ? 1 : periods.getLast())
                     .filter(period -> hasGain(periods, period, MAX_PLAIN_COEFFICIENT_COUNT, computeMinGain(1)))
-                    .filter(period -> !isThirdVersion() || exceedsGainOfSpikes(periods, period))
+                    .filter(period -> !isThirdVersion() || repeatsInMostSeasons(periods, period) || (!replacesCalendar && exceedsGainOfSpikes(periods, period)))
                     .ifPresent(periods::add);
         }
         return periods;
+    }
+
+    /** Spikes at a chance distance correlate only a few seasons. The seasons of a multiple are compared without the pattern of {@code periods}. */
+    private boolean repeatsInMostSeasons(List<Integer> periods, int period) {
+        Order template = createTemplate(Periods.countDifferences(series), periods, periods.isEmpty() ? NO_PERIOD : periods.getLast());
+        return series.computeSeasonCorrelation(Differencing.of(template), period) >= MIN_SEASON_CORRELATION;
     }
 
     /** Spikes correlate at their distances far more than normal errors do. A large plain factor is no part of this test, since it can imitate a true season. */

@@ -127,6 +127,11 @@ final class ScreenedSeries {
         });
     }
 
+    /** Returns {@link SegmentSample#computeSeasonCorrelation} of the differences. */
+    double computeSeasonCorrelation(Differencing differencing, int period) {
+        return SegmentSample.callWithSample(series, sample -> sample.computeDifferences(differencing).computeSeasonCorrelation(period));
+    }
+
     private <T> Optional<T> callWithMemory(int lagCount, Supplier<T> action) {
         return Optional.of(series.callWithMemory(
                 "the choice of orders", (long) BYTES_PER_LAG * (lagCount + OrderScreen.MAX_FACTOR_LAG_COUNT), action));

@@ -1,5 +1,6 @@
 package io.arimadb.model.selection;
 
+import com.google.common.math.PairedStatsAccumulator;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The runs of rows between the long gaps of a series. A longer series than {@link #MAX_ROW_COUNT} gives evenly spaced windows, each of which
@@ -94,6 +96,27 @@ record SegmentSample(List<double[]> segments) {
             }
         }
         return sums;
+    }
+
+    /** Returns the lower quartile of the correlations between consecutive seasons, or 0 if there are too few seasons. */
+    double computeSeasonCorrelation(int period) {
+        double[] correlations = segments.stream()
+                .flatMapToDouble(segment -> IntStream.range(1, segment.length / period)
+                        .mapToDouble(season -> correlateSeasons(segment, season * period, period)))
+                .sorted()
+                .toArray();
+        return correlations.length < Periods.MIN_SEASON_COUNT - 1 ? 0 : correlations[(correlations.length - 1) / 4];
+    }
+
+    /** Returns the correlation of the season from {@code startIndex} with the one before it, or 0 if either is constant. */
+    private static double correlateSeasons(double[] values, int startIndex, int period) {
+        PairedStatsAccumulator pairs = new PairedStatsAccumulator();
+        for (int row = startIndex; row < startIndex + period; row++) {
+            pairs.add(values[row - period], values[row]);
+        }
+        return pairs.xStats().populationVariance() > 0 && pairs.yStats().populationVariance() > 0
+                ? pairs.pearsonsCorrelationCoefficient()
+                : 0;
     }
 
     /** Returns the segments end to end, with {@code separatorLength} rows of their mean between them. */

@@ -18,15 +18,18 @@ import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.summary.SeriesChecks;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderSelectorTest {
     private static final RowOptions ROW_OPTIONS =
@@ -178,6 +181,55 @@ class OrderSelectorTest {
         assertThat(chooseOrders(values).periods()).containsExactly(48);
     }
 
+    @ParameterizedTest
+    @CsvSource({"48, 12, 4, 0", "2000, 400, 1, 0", "3000, 17, 5, 130", "3000, 100, 33, 130"})
+    void patternOfEverySeasonIsAPeriod(int rowCount, int period, int pulseLength, double outlier) {
+        double[] values = TestSeries.simulateArma(rowCount, 10, List.of(0.7), List.of());
+        Arrays.setAll(values, row -> values[row] + ((row + 9) % period < pulseLength ? pulseLength == 1 ? 60 : 10 : 0));
+        values[20] += outlier;
+        values[20 + 2 * period] += outlier;
+
+        assertThat(chooseOrders(values).periods()).containsExactly(period);
+    }
+
+    @Test
+    void patternOfEverySeasonReplacesTheCalendarOfAShortSeries() {
+        double[] values = TestSeries.simulateArma(900, 10, List.of(0.7), List.of());
+        Arrays.setAll(values, row -> values[row] + (row % 30 == 0 ? 30 : 0));
+
+        assertThat(choosePeriods(values, Duration.ofDays(1))).containsExactly(30);
+    }
+
+    /** The gap would be short for the week. */
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "1000, 10", "400, 10"})
+    void jumpInALongGapGivesNoPeriod(int gapLength, int dailyAmplitude) {
+        double[] values = TestSeries.simulateArma(3 * gapLength, 10, List.of(0.7), List.of());
+        Arrays.setAll(values, row -> values[row] + (row % 24 < 8 ? dailyAmplitude : 0) + (row >= 2 * gapLength ? 200 : 0));
+        Arrays.fill(values, gapLength, 2 * gapLength, Double.NaN);
+
+        assertThat(choosePeriods(values, Duration.ofHours(1))).isEqualTo(dailyAmplitude == 0 ? List.of() : List.of(24));
+    }
+
+    /** A fill for the week would repeat it. */
+    @ParameterizedTest
+    @CsvSource({"5, 9000, 900, 288", "5, 9000, 800, 288", "30, 1300, 800, 48"})
+    void filledGapsGiveNoWeek(int minuteCount, int rowCount, int cycleLength, int period) {
+        double[] values = TestSeries.simulateArma(rowCount, 10, List.of(0.7), List.of());
+        Arrays.setAll(values, row -> row % cycleLength >= cycleLength - 300 ? Double.NaN : values[row] + (row % period < period / 3 ? 10 : 0));
+
+        assertThat(choosePeriods(values, Duration.ofMinutes(minuteCount))).containsExactly(period);
+    }
+
+    @Test
+    @ExpectedToFail("the day is tested on rows whose fill repeats it, if no segment has three days")
+    void filledGapsGiveNoDay() {
+        double[] values = TestSeries.simulateArma(9000, 10, List.of(0.7), List.of());
+        Arrays.setAll(values, row -> row % 800 >= 500 ? Double.NaN : values[row]);
+
+        assertThat(choosePeriods(values, Duration.ofMinutes(5))).isEmpty();
+    }
+
     /** The segments start alike and differ in level, as the series of a pool do. */
     @ParameterizedTest
     @CsvSource({"6, 140, 0", "6, 140, 7", "30, 100, 0", "30, 100, 12", "8, 1000, 48", "3, 30000, 24"})
@@ -245,6 +297,14 @@ class OrderSelectorTest {
         assertThat(DifferencingTests.isStationary(
                         IntStream.rangeClosed(1, 30).asDoubleStream().toArray()))
                 .isFalse();
+    }
+
+    private static List<Integer> choosePeriods(double[] values, Duration interval) {
+        Readings readings = createReadings(values);
+        Arrays.setAll(readings.keys(), row -> readings.keys()[row] * TimeUnit.MICROSECONDS.convert(interval));
+        return createSearch(readings, new SeriesColumns(SeriesColumns.KeyType.TIMESTAMP, Long::toString, List.of()), FitOptions.DEFAULT)
+                .chooseOrders()
+                .periods();
     }
 
     private static OrderSelector.Choice chooseOrders(double[] values) {
