@@ -138,9 +138,9 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
             for (int origin = 0; origin < values.length; origin += stepCount) {
                 double[] actual = Arrays.copyOfRange(values, origin, origin + stepCount);
                 double[] actualReadings = Arrays.copyOfRange(readingValues, origin, origin + stepCount);
-                if (varianceMode == VarianceMode.RECENT && residuals.getResidualCount() >= nextUpdateCount) {
+                if (varianceMode == VarianceMode.RECENT && residuals.getChangeCount() >= nextUpdateCount) {
                     recentVariance = residuals.estimateVariance(stepCount, updateInterval <= stepCount);
-                    nextUpdateCount = residuals.getResidualCount() + updateInterval;
+                    nextUpdateCount = residuals.getChangeCount() + updateInterval;
                 }
                 recentOriginCount += recentVariance.isPooled() ? 0 : 1;
                 FilteredState state = filter.getState(stepCount);

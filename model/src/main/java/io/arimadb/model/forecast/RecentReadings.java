@@ -122,10 +122,12 @@ record RecentReadings(double[] values, boolean startsSeries) {
             FittedModel model, TimedSeries series, Function<TimedSeries, RecentReadings> reader) {
         RecentReadings rows = reader.apply(series);
         return rows.filterValues(
-                model, series.getReadings().equals(series) ? rows.values : reader.apply(series.getReadings()).values);
+                model,
+                series.getReadings().equals(series) ? rows.values : reader.apply(series.getReadings()).values,
+                series.hasRegressors());
     }
 
-    private ForecastOrigin filterValues(FittedModel model, double[] readings) {
+    private ForecastOrigin filterValues(FittedModel model, double[] readings, boolean hasRegressors) {
         ModelEquation equation = ModelEquation.of(model);
         boolean dependsOnStart = startsSeries || equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH;
         SegmentFilter filter = new SegmentFilter(equation, dependsOnStart, Double.NaN);
@@ -134,7 +136,7 @@ record RecentReadings(double[] values, boolean startsSeries) {
                 GapRule.of(model.order()),
                 findLastReadings(capacity + model.order().getConditioningRowCount()));
         int row = filter.skipRows(values, firstRow, findLastReadings(capacity));
-        ResidualWindow residuals = new ResidualWindow(model, readings, row);
+        ResidualWindow residuals = new ResidualWindow(model, readings, row, hasRegressors);
         long operationCount =
                 equation.computeDecay(values.length - row) < MAX_DECAY ? OPERATION_COUNT : GapResiduals.OPERATION_COUNT;
         for (; row < values.length; row++) {

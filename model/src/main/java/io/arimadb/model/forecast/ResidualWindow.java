@@ -61,12 +61,27 @@ final class ResidualWindow {
     private final int period;
     private final SeasonalTransient seasonalTransient;
     private long nextGridIndex;
+    private final boolean removesStuckResiduals;
     private long residualCount;
+
+    /** The elements of {@link #residuals} that are valid. */
+    private int storedCount;
+
+    /** The stored residuals of the latest equal readings. */
+    private int equalResidualCount;
+
+    private long changeCount;
     private double lastValue = Double.NaN;
     private long equalValueCount;
 
-    /** The first residual will be that of {@code readings[startRow]}. The earlier readings show whether the meter is stuck already. */
-    ResidualWindow(FittedModel model, double[] readings, int startRow) {
+    /**
+     * The first residual will be that of {@code readings[startRow]}. The earlier readings show whether the meter is stuck already.
+     *
+     * @param removesStuckResiduals whether a stuck meter also loses the residuals of its first equal readings. False without regressors, where that
+     *     would change the bits of a complete series
+     */
+    ResidualWindow(FittedModel model, double[] readings, int startRow, boolean removesStuckResiduals) {
+        this.removesStuckResiduals = removesStuckResiduals;
         pooledDeviation = Math.sqrt(model.getResidualVariance());
         minLength = getMinLength(model);
         residuals = new double[getCapacity(model)];
@@ -88,7 +103,17 @@ final class ResidualWindow {
     /** A missing {@code reading}, which is NaN like its {@code residual}, only advances the phase. So does a stuck one. */
     void addResidual(double reading, double residual) {
         countEqualValue(reading);
-        if (!Double.isNaN(residual) && equalValueCount <= Math.max(MAX_EQUAL_VALUE_COUNT, period)) {
+        boolean isStuck = equalValueCount > Math.max(MAX_EQUAL_VALUE_COUNT, period);
+        if (isStuck && removesStuckResiduals) {
+            residualCount -= equalResidualCount;
+            storedCount -= equalResidualCount;
+            changeCount += equalResidualCount;
+            equalResidualCount = 0;
+        }
+        if (!Double.isNaN(residual) && !isStuck) {
+            storedCount = Math.min(storedCount + 1, residuals.length);
+            equalResidualCount++;
+            changeCount++;
             int index = (int) (residualCount++ % residuals.length);
             residuals[index] = residual / pooledDeviation;
             gridIndexes[index] = nextGridIndex;
@@ -99,12 +124,14 @@ final class ResidualWindow {
     private void countEqualValue(double value) {
         if (!Double.isNaN(value)) {
             equalValueCount = value == lastValue ? equalValueCount + 1 : 1;
+            equalResidualCount = value == lastValue ? equalResidualCount : 0;
             lastValue = value;
         }
     }
 
-    long getResidualCount() {
-        return residualCount;
+    /** Returns the number of residuals that were added or removed. */
+    long getChangeCount() {
+        return changeCount;
     }
 
     /** Returns about the number of operations of {@link #estimateVariance}. */
@@ -234,7 +261,7 @@ final class ResidualWindow {
             for (int i = 0; i < length; i++) {
                 squares[i] = ordered[ordered.length - length + i] * ordered[ordered.length - length + i];
             }
-            if (length <= residualCount && (chosenLength == 0 || differsSignificantly(squares, 1, chosenMean))) {
+            if (length <= storedCount && (chosenLength == 0 || differsSignificantly(squares, 1, chosenMean))) {
                 chosenLength = length;
                 chosenMean = computeMean(squares, 0, length);
             }

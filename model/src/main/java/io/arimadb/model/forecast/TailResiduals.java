@@ -50,7 +50,8 @@ final class TailResiduals {
         if (count < endRowIndex) {
             subtractSlowModes(residuals, warmUpLength, expandSlowFactors(model, warmUpLength), lastResiduals);
         }
-        ResidualWindow window = new ResidualWindow(model, readings, conditioningCount + warmUpLength);
+        ResidualWindow window =
+                new ResidualWindow(model, readings, conditioningCount + warmUpLength, series.hasRegressors());
         for (int i = warmUpLength; i < residuals.length; i++) {
             window.addResidual(readings[conditioningCount + i], residuals[i]);
         }

@@ -19,6 +19,11 @@ public interface TimedSeries {
         return this;
     }
 
+    /** Returns whether this series is {@link #getReadings} less the effect of regressors or Fourier terms. */
+    default boolean hasRegressors() {
+        return false;
+    }
+
     default boolean hasGaps() {
         return getPlan().statistics().missingCount() > 0;
     }

@@ -130,11 +130,15 @@ public final class OrderSelector {
                 return new Choice(List.of(), List.of(PLAIN_ORDER), false);
             }
             OrderSelector selector = new OrderSelector(input, PLAIN_ORDER, options);
-            // A gap that ends a segment of a plain order can be short for a long season. Its fill repeats that season, and a jump inside
-            // it becomes data, so only the shortest period is tested on such rows, and only if no segment has enough of its seasons.
-            List<Integer> shortestPeriod = selector.calendarPeriods.stream().limit(1).toList();
+            // A gap that ends a segment of a plain order can be short for a long season. Its fill repeats that season,
+            // and a jump inside
+            // it becomes data, so only the shortest period is tested on such rows, and only if no segment has enough of
+            // its seasons.
+            List<Integer> shortestPeriod =
+                    selector.calendarPeriods.stream().limit(1).toList();
             hasUntestedPeriods.set(selector.series.hasLongGaps()
-                    && shortestPeriod.stream().anyMatch(period -> period > selector.series.getSegmentLength() / Periods.MIN_SEASON_COUNT)
+                    && shortestPeriod.stream()
+                            .anyMatch(period -> period > selector.series.getSegmentLength() / Periods.MIN_SEASON_COUNT)
                     && GapRule.of(createTemplate(0, shortestPeriod, NO_PERIOD)).maxShortLength()
                             > GapRule.of(PLAIN_ORDER).maxShortLength());
             return hasUntestedPeriods.get()
@@ -208,7 +212,8 @@ public final class OrderSelector {
                 periods.add(period);
             }
         }
-        List<Integer> shownPeriods = periods.isEmpty() ? detectPeriods(isShort() && !coveredPeriods.isEmpty()) : periods;
+        List<Integer> shownPeriods =
+                periods.isEmpty() ? detectPeriods(isShort() && !coveredPeriods.isEmpty()) : periods;
         return shownPeriods.isEmpty() && isShort() ? coveredPeriods : shownPeriods;
     }
 
@@ -218,7 +223,9 @@ public final class OrderSelector {
         for (int count = 0; count < MAX_PERIOD_COUNT && periods.size() == count; count++) {
             Periods.detectPeriod(series, count == 0 ? 1 : periods.getLast())
                     .filter(period -> hasGain(periods, period, MAX_PLAIN_COEFFICIENT_COUNT, computeMinGain(1)))
-                    .filter(period -> !isThirdVersion() || repeatsInMostSeasons(periods, period) || (!replacesCalendar && exceedsGainOfSpikes(periods, period)))
+                    .filter(period -> !isThirdVersion()
+                            || repeatsInMostSeasons(periods, period)
+                            || (!replacesCalendar && exceedsGainOfSpikes(periods, period)))
                     .ifPresent(periods::add);
         }
         return periods;
@@ -226,7 +233,8 @@ public final class OrderSelector {
 
     /** Spikes at a chance distance correlate only a few seasons. The seasons of a multiple are compared without the pattern of {@code periods}. */
     private boolean repeatsInMostSeasons(List<Integer> periods, int period) {
-        Order template = createTemplate(Periods.countDifferences(series), periods, periods.isEmpty() ? NO_PERIOD : periods.getLast());
+        Order template = createTemplate(
+                Periods.countDifferences(series), periods, periods.isEmpty() ? NO_PERIOD : periods.getLast());
         return series.computeSeasonCorrelation(Differencing.of(template), period) >= MIN_SEASON_CORRELATION;
     }
 

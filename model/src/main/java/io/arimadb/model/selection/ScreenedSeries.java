@@ -129,7 +129,8 @@ final class ScreenedSeries {
 
     /** Returns {@link SegmentSample#computeSeasonCorrelation} of the differences. */
     double computeSeasonCorrelation(Differencing differencing, int period) {
-        return SegmentSample.callWithSample(series, sample -> sample.computeDifferences(differencing).computeSeasonCorrelation(period));
+        return SegmentSample.callWithSample(
+                series, sample -> sample.computeDifferences(differencing).computeSeasonCorrelation(period));
     }
 
     private <T> Optional<T> callWithMemory(int lagCount, Supplier<T> action) {

@@ -244,7 +244,7 @@ class RecentVarianceTest {
                 order, new double[] {firstMa, secondMa}, none, values.length, 1, false, 0, 0, none, none);
         LocalSeries series = LocalSeries.of(values, 4);
         Residuals residuals = new Residuals(model, series);
-        ResidualWindow expected = new ResidualWindow(model, values, 50_000);
+        ResidualWindow expected = new ResidualWindow(model, values, 50_000, false);
         double[] tail = residuals.readValues(50_000, 10_000);
         IntStream.range(0, tail.length).forEach(i -> expected.addResidual(values[50_000 + i], tail[i]));
         double[] lastResiduals = residuals.readValues(values.length - order.getMaLag(), order.getMaLag());

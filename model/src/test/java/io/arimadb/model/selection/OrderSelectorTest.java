@@ -205,7 +205,8 @@ class OrderSelectorTest {
     @CsvSource({"1000, 0", "1000, 10", "400, 10"})
     void jumpInALongGapGivesNoPeriod(int gapLength, int dailyAmplitude) {
         double[] values = TestSeries.simulateArma(3 * gapLength, 10, List.of(0.7), List.of());
-        Arrays.setAll(values, row -> values[row] + (row % 24 < 8 ? dailyAmplitude : 0) + (row >= 2 * gapLength ? 200 : 0));
+        Arrays.setAll(
+                values, row -> values[row] + (row % 24 < 8 ? dailyAmplitude : 0) + (row >= 2 * gapLength ? 200 : 0));
         Arrays.fill(values, gapLength, 2 * gapLength, Double.NaN);
 
         assertThat(choosePeriods(values, Duration.ofHours(1))).isEqualTo(dailyAmplitude == 0 ? List.of() : List.of(24));
@@ -216,7 +217,11 @@ class OrderSelectorTest {
     @CsvSource({"5, 9000, 900, 288", "5, 9000, 800, 288", "30, 1300, 800, 48"})
     void filledGapsGiveNoWeek(int minuteCount, int rowCount, int cycleLength, int period) {
         double[] values = TestSeries.simulateArma(rowCount, 10, List.of(0.7), List.of());
-        Arrays.setAll(values, row -> row % cycleLength >= cycleLength - 300 ? Double.NaN : values[row] + (row % period < period / 3 ? 10 : 0));
+        Arrays.setAll(
+                values,
+                row -> row % cycleLength >= cycleLength - 300
+                        ? Double.NaN
+                        : values[row] + (row % period < period / 3 ? 10 : 0));
 
         assertThat(choosePeriods(values, Duration.ofMinutes(minuteCount))).containsExactly(period);
     }
@@ -302,7 +307,10 @@ class OrderSelectorTest {
     private static List<Integer> choosePeriods(double[] values, Duration interval) {
         Readings readings = createReadings(values);
         Arrays.setAll(readings.keys(), row -> readings.keys()[row] * TimeUnit.MICROSECONDS.convert(interval));
-        return createSearch(readings, new SeriesColumns(SeriesColumns.KeyType.TIMESTAMP, Long::toString, List.of()), FitOptions.DEFAULT)
+        return createSearch(
+                        readings,
+                        new SeriesColumns(SeriesColumns.KeyType.TIMESTAMP, Long::toString, List.of()),
+                        FitOptions.DEFAULT)
                 .chooseOrders()
                 .periods();
     }

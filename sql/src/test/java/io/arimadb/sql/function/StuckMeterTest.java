@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The errors of a regression keep moving while its meter is stuck, but its intervals ignore those readings as any model's do. */
 class StuckMeterTest extends KeyedTableTestBase {
@@ -38,6 +40,30 @@ class StuckMeterTest extends KeyedTableTestBase {
         execute(
                 "INSERT INTO t SELECT 'meter', timestamp '2024-01-01' + i * interval '1 hour', 10 + sin(i * i) FROM generate_series(1020, 1055) i");
         assertThat(queryRows("SELECT coverage > 0.98 FROM arima_backtest(%s, 36, 10)".formatted(earlierId)))
+                .containsExactly("t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "i <> 500"})
+    void meterStuckFarFromItsLevelKeepsTheWidthOfARegression(String condition) throws SQLException {
+        assertPooledWidthAfterStuckZeros(condition, FOURIER);
+    }
+
+    @Test
+    @ExpectedToFail("without regressors, the residuals of the first 128 equal readings stay in the window")
+    void meterStuckFarFromItsLevelKeepsTheWidthOfAPlainModel() throws SQLException {
+        assertPooledWidthAfterStuckZeros("true", "");
+    }
+
+    private void assertPooledWidthAfterStuckZeros(String condition, String options) throws SQLException {
+        execute("""
+        INSERT INTO t SELECT 'meter', timestamp '2024-01-01' + i * interval '1 hour', CASE WHEN i < 696 THEN 10 + sin(i * i) ELSE 0 END
+        FROM generate_series(0, 1019) i WHERE""" + " " + condition);
+        String fitId = fitModel(options + ", time_to => '2024-01-29 23:00'");
+
+        assertThat(queryRows(
+                        "SELECT recent.std_error / pooled.std_error BETWEEN 0.8 AND 1.2 FROM %1$s) recent, %1$s, variance => 'pooled') pooled"
+                                .formatted("arima_forecast(%s, 1, from_newest_rows => true".formatted(fitId))))
                 .containsExactly("t");
     }
 
