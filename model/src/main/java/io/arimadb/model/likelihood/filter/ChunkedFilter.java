@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableDoubleArray;
+import com.google.common.primitives.Ints;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
@@ -27,8 +28,14 @@ import org.apache.commons.numbers.core.DD;
  * passes its check: seeds from an overlap, a scan in doubles, and a scan in compensated arithmetic.
  */
 public final class ChunkedFilter implements Likelihood {
-    /** Workers cache the shorter history for every chunk. */
-    private static final int[] HISTORY_LENGTHS = {512, 4096};
+    /** The longest serves MA roots up to 0.9988. */
+    private static final int[] HISTORY_LENGTHS = {512, 4096, 8192, 16384, 32768};
+
+    /** That of {@link EstimatorVersion#SECOND}. */
+    private static final int MAX_SECOND_HISTORY_LENGTH = 4096;
+
+    /** After a failed check, the next history is this much longer or the longest, so that few passes are wasted. */
+    private static final int RETRY_LENGTH_FACTOR = 8;
 
     /** The rows that an overlap has beyond the decay length, since a gap can suspend the decay. */
     static final int OVERLAP_MARGIN = 320;
@@ -45,7 +52,7 @@ public final class ChunkedFilter implements Likelihood {
     private final EstimatorVersion version;
     private final PassListener listener;
 
-    /** The longest history whose seeds have failed their check, which is not tried again. */
+    /** The longest history whose seeds have failed their check, which is not tried again, or 0. */
     private int failedHistoryLength;
 
     public ChunkedFilter(ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
@@ -90,7 +97,9 @@ public final class ChunkedFilter implements Likelihood {
         evaluateFromSeeds(
                 batch,
                 List.of(condition),
-                _ -> condition.raisePrecision(Precision.DOUBLE) == Precision.DOUBLE,
+                _ -> condition.raisePrecision(Precision.DOUBLE) == Precision.DOUBLE
+                        && !(version.isAtLeast(EstimatorVersion.THIRD)
+                                && Conditioning.exceedsRoundingLimit(batch.results.getFirst())),
                 passRunner);
         return Optional.of(batch.results.getFirst()).filter(Batch::isAccepted);
     }
@@ -142,8 +151,12 @@ public final class ChunkedFilter implements Likelihood {
 
     private boolean allowsHistory(int historyLength) {
         long historyRowCount = (long) historyLength * series.getChunkCount();
+        int maxLength =
+                version.isAtLeast(EstimatorVersion.THIRD) ? Ints.max(HISTORY_LENGTHS) : MAX_SECOND_HISTORY_LENGTH;
         return seedsStates
+                && historyLength <= maxLength
                 && historyLength > failedHistoryLength
+                && historyLength >= Math.min(maxLength, RETRY_LENGTH_FACTOR * failedHistoryLength)
                 && historyRowCount
                         <= Math.max(
                                 MAX_NEGLIGIBLE_HISTORY_ROW_COUNT,

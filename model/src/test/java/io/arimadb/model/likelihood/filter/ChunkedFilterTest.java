@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.iteration.PassListener;
@@ -65,6 +66,22 @@ class ChunkedFilterTest {
 
         assertSumsMatch(evaluate(testCase, 5, true), testCase.computeSums(Precision.DOUBLE), 1e-11);
         assertThat(passMismatches).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-0.993, 0.01, 1", "-0.997, 0.005, 48", "-0.9987, 0.01, 1"})
+    void slowRootTakesOneSeededPassFromThirdVersion(double ma, double share, int runLength) {
+        FilterCase testCase =
+                FilterCase.simulate("(2,1,1)", "0.5 -0.3 " + ma, 100_000).withGaps(share, runLength);
+        LikelihoodSums expected = testCase.computeSums(Precision.COMPENSATED);
+
+        assertSumsMatch(evaluate(testCase, 2, true), expected, 1e-9);
+        assertThat(passMismatches).hasSize(1);
+
+        passMismatches.clear();
+        FitOptions secondVersion = FitOptions.DEFAULT.withVersion(EstimatorVersion.SECOND);
+        assertSumsMatch(createFilter(testCase, 2, secondVersion).evaluate(testCase.coefficients()), expected, 1e-9);
+        assertThat(passMismatches).hasSize(2);
     }
 
     @ParameterizedTest
@@ -202,11 +219,14 @@ class ChunkedFilterTest {
     }
 
     private ChunkedFilter createFilter(FilterCase testCase, int chunkCount, boolean seedsStates) {
-        SeriesRows rows = testCase.getRows();
+        return createFilter(testCase, chunkCount, FitOptions.DEFAULT.withSeedStates(seedsStates));
+    }
+
+    private ChunkedFilter createFilter(FilterCase testCase, int chunkCount, FitOptions options) {
         return new ChunkedFilter(
-                LocalSeries.of(rows, chunkCount),
+                LocalSeries.of(testCase.getRows(), chunkCount),
                 testCase.spec(),
-                FitOptions.DEFAULT.withSeedStates(seedsStates),
+                options,
                 (_, mismatch) -> passMismatches.add(mismatch));
     }
 }
