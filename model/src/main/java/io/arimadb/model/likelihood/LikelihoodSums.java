@@ -105,6 +105,31 @@ public record LikelihoodSums(
         return -0.5 * (residualCount * (1 + StrictMath.log(2 * Math.PI * getResidualVariance())) + logDeterminant.hi());
     }
 
+    /** Returns {@code sse exp(logDeterminant / residualCount)}, whose minimum maximizes the likelihood. */
+    public DD computeGeneralizedSse() {
+        return sse.multiply(computeDeterminantFactor());
+    }
+
+    /** Returns the gradient of {@link #computeGeneralizedSse}. */
+    public DD[] computeGeneralizedGradient() {
+        DD weight = sse.divide((double) residualCount);
+        DD factor = computeDeterminantFactor();
+        DD[] gradient = new DD[sseGradient.length];
+        Arrays.setAll(
+                gradient,
+                i -> sseGradient[i]
+                        .add(logDeterminantGradient[i].multiply(weight))
+                        .multiply(factor));
+        return gradient;
+    }
+
+    /** Returns NaN, which the optimizer never accepts, if the boundary states did not converge. */
+    private DD computeDeterminantFactor() {
+        return Double.isInfinite(boundaryMismatch)
+                ? DD.of(Double.NaN)
+                : DD.ofSum(1, StrictMath.expm1(logDeterminant.hi() / residualCount));
+    }
+
     private LikelihoodSums addMultiple(LikelihoodSums other, int factor) {
         return new LikelihoodSums(
                 sse.add(other.sse.multiply(factor)),

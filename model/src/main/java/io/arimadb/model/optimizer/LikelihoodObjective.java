@@ -8,7 +8,6 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.optimizer.RowIteration.HessianSource;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
@@ -105,8 +104,8 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     public Quadratic evaluatePrecisely(DD[] coefficients) {
         DD[] rounded = DifferenceHessian.roundCoefficients(coefficients, precision);
         LikelihoodSums sums = likelihood.evaluate(rounded, precision);
-        DD value = sums.sse().multiply(computeDeterminantFactor(sums));
-        DD[] gradient = computeGradient(sums);
+        DD value = sums.computeGeneralizedSse();
+        DD[] gradient = sums.computeGeneralizedGradient();
         HessianEstimate estimate = estimateHessian(rounded, value, gradient);
         latest = new Sample(rounded, sums, new Quadratic(value, gradient, estimate.hessian()), estimate);
         return latest.expansion.moveBy(subtractVectors(coefficients, rounded));
@@ -258,7 +257,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         DifferenceHessian differences = new DifferenceHessian(
                 transform, model, precision, createRoundingCheck().computeCancellation(model), isCentral);
         List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
-                .map(LikelihoodObjective::computeGradient)
+                .map(LikelihoodSums::computeGeneralizedGradient)
                 .toList();
         return differences.computeHessian(gradient, gradients);
     }
@@ -284,24 +283,5 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
                 subtractVectors(coefficients, accepted.coefficients),
                 subtractVectors(gradient, accepted.expansion.preciseGradient()),
                 filled == null ? null : HessianEstimate.scaleHessian(filled, value));
-    }
-
-    private static DD[] computeGradient(LikelihoodSums sums) {
-        DD weight = sums.sse().divide((double) sums.residualCount());
-        DD factor = computeDeterminantFactor(sums);
-        DD[] gradient = new DD[sums.sseGradient().length];
-        Arrays.setAll(
-                gradient,
-                i -> sums.sseGradient()[i]
-                        .add(sums.logDeterminantGradient()[i].multiply(weight))
-                        .multiply(factor));
-        return gradient;
-    }
-
-    /** Returns NaN, which the optimizer never accepts, if the boundary states did not converge. */
-    private static DD computeDeterminantFactor(LikelihoodSums sums) {
-        return Double.isInfinite(sums.boundaryMismatch())
-                ? DD.of(Double.NaN)
-                : DD.ofSum(1, StrictMath.expm1(sums.logDeterminant().hi() / sums.residualCount()));
     }
 }
