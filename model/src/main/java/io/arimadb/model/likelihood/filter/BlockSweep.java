@@ -2,7 +2,11 @@ package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.ZERO;
-import static io.arimadb.model.likelihood.filter.PaddedMatrices.multiplyVector;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.END_SCORE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.END_STATE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_SCORE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_STATE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.getIndex;
 import static io.arimadb.model.likelihood.filter.ResidualBasis.MAX_SIZE;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.series.ChunkValues.SPECIES;
@@ -47,6 +51,7 @@ final class BlockSweep {
     private final DD[] sums = DoubleDoubles.createZeros(SUM_COUNT);
     private final double[] correctionSums = new double[MAX_SIZE];
     private final double[] vector = new double[WIDTH];
+    private final double[] boundary = new double[WIDTH];
     private double maxSquaredError;
 
     /**
@@ -67,22 +72,22 @@ final class BlockSweep {
     }
 
     /** Writes the {@code scores} and the {@code boundaries} of each piece by itself: from a start state and an end score of 0. */
-    void computeScores(Tile tile, Block block, double[] scores, PieceBoundaries[] boundaries) {
+    void computeScores(Tile tile, Block block, double[] scores, double[] boundaries) {
         double[] signals = tile.signals;
         int length = block.endStep() - block.firstStep();
         Arrays.fill(signals, 0, (length + WIDTH) * LANE_COUNT, 0);
         computeResiduals(tile, block);
-        double[][] endStates = new double[LANE_COUNT][];
         for (Piece piece : block.pieces()) {
-            endStates[piece.lane()] = readLane(signals, length, piece, basis.residualsToState);
+            readLane(signals, length, piece, basis.residualsToState);
+            System.arraycopy(boundary, 0, boundaries, getIndex(piece, END_STATE), WIDTH);
         }
         Arrays.fill(signals, length * LANE_COUNT, (length + WIDTH) * LANE_COUNT, 0);
         for (int lane = 0; hasMaTerms && lane < LANE_COUNT; lane += SPECIES.length()) {
             filterBackward(maWeights, signals, lane, length);
         }
         for (Piece piece : block.pieces()) {
-            boundaries[piece.index()] = new PieceBoundaries(
-                    ZERO, endStates[piece.lane()], readLane(signals, 0, piece, basis.outputsToScore), ZERO);
+            readLane(signals, 0, piece, basis.outputsToScore);
+            System.arraycopy(boundary, 0, boundaries, getIndex(piece, START_SCORE), WIDTH);
             for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
                 scores[index] = computeScore(signals, getElement(piece, index));
             }
@@ -90,25 +95,26 @@ final class BlockSweep {
     }
 
     /** Adds the sums of the rows with their {@code corrections}. Each piece starts from its {@code boundaries}, and checks those that it arrives at. */
-    void addSums(Tile tile, Block block, double[] corrections, PieceBoundaries[] boundaries) {
+    void addSums(Tile tile, Block block, double[] corrections, double[] boundaries) {
         double[] signals = tile.signals;
         int length = block.endStep() - block.firstStep();
         Arrays.fill(signals, 0, (length + WIDTH) * LANE_COUNT, 0);
         for (Piece piece : block.pieces()) {
-            writeLane(signals, 0, piece, boundaries[piece.index()].startState(), basis.stateToInputs);
+            writeLane(signals, 0, piece, boundaries, START_STATE, basis.stateToInputs);
             addCorrections(signals, piece, corrections);
         }
         computeResiduals(tile, block);
         for (Piece piece : block.pieces()) {
-            PieceBoundaries expected = boundaries[piece.index()];
-            compareVectors(readLane(signals, length, piece, basis.residualsToState), expected.endState());
-            writeLane(signals, length, piece, expected.endScore(), basis.scoreToOutputs);
+            readLane(signals, length, piece, basis.residualsToState);
+            compareBoundary(boundaries, getIndex(piece, END_STATE));
+            writeLane(signals, length, piece, boundaries, END_SCORE, basis.scoreToOutputs);
         }
         for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
             sumBackward(tile.values, (block.firstStep() - tile.firstStep) * LANE_COUNT, signals, lane, length);
         }
         for (Piece piece : block.pieces()) {
-            compareVectors(readLane(signals, 0, piece, basis.outputsToScore), boundaries[piece.index()].startScore());
+            readLane(signals, 0, piece, basis.outputsToScore);
+            compareBoundary(boundaries, getIndex(piece, START_SCORE));
             addCorrectionSums(signals, piece, corrections);
         }
         for (int i = 0; i < SUM_COUNT; i++) {
@@ -192,20 +198,22 @@ final class BlockSweep {
         maxSquaredError = Math.max(maxSquaredError, squaredScore / basis.variance);
     }
 
-    private void compareVectors(double[] actual, double[] expected) {
-        PaddedMatrices.addMultiple(actual, 0, -1, expected, 0);
-        maxSquaredError = Math.max(maxSquaredError, PaddedMatrices.computeDot(actual, 0, actual));
+    private void compareBoundary(double[] boundaries, int expectedIndex) {
+        PaddedMatrices.addMultiple(boundary, 0, -1, boundaries, expectedIndex);
+        maxSquaredError = Math.max(maxSquaredError, PaddedMatrices.computeDot(boundary, 0, boundary));
     }
 
-    private double[] readLane(double[] signals, int firstStep, Piece piece, double[] conversion) {
+    /** Writes the {@link #boundary}. */
+    private void readLane(double[] signals, int firstStep, Piece piece, double[] conversion) {
         for (int i = 0; i < WIDTH; i++) {
             vector[i] = signals[(firstStep + i) * LANE_COUNT + piece.lane()];
         }
-        return multiplyVector(vector, conversion, ZERO);
+        PaddedMatrices.multiplyAdd(vector, 1, conversion, ZERO, boundary);
     }
 
-    private void writeLane(double[] signals, int firstStep, Piece piece, double[] boundary, double[] conversion) {
-        PaddedMatrices.multiplyAdd(boundary, 1, conversion, ZERO, vector);
+    private void writeLane(
+            double[] signals, int firstStep, Piece piece, double[] boundaries, int offset, double[] conversion) {
+        PaddedMatrices.multiplyAdd(boundaries, getIndex(piece, offset), 1, conversion, ZERO, 0, vector);
         for (int i = 0; i < WIDTH; i++) {
             signals[(firstStep + i) * LANE_COUNT + piece.lane()] = vector[i];
         }

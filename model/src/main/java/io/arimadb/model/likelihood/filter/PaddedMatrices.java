@@ -66,9 +66,19 @@ final class PaddedMatrices {
     }
 
     static double[] add(double[] left, double[] right) {
-        double[] sum = left.clone();
-        addMultiple(sum, 0, 1, right, 0);
+        double[] sum = new double[WIDTH];
+        addRows(left, 0, right, 0, sum, 0);
         return sum;
+    }
+
+    /** Writes the sum of the rows at {@code leftIndex} and {@code rightIndex} to that at {@code targetIndex}. */
+    static void addRows(
+            double[] left, int leftIndex, double[] right, int rightIndex, double[] target, int targetIndex) {
+        for (int column = 0; column < WIDTH; column += SPECIES.length()) {
+            DoubleVector.fromArray(SPECIES, left, leftIndex + column)
+                    .add(DoubleVector.fromArray(SPECIES, right, rightIndex + column))
+                    .intoArray(target, targetIndex + column);
+        }
     }
 
     /** Returns {@code vector matrix + addend}. */
@@ -80,6 +90,18 @@ final class PaddedMatrices {
 
     /** Writes the first {@code rowCount} rows of {@code left right + addend} to {@code target}, which may be {@code addend}. */
     static void multiplyAdd(double[] left, int rowCount, double[] right, double[] addend, double[] target) {
+        multiplyAdd(left, 0, rowCount, right, addend, 0, target);
+    }
+
+    /** As above for the rows from {@code leftIndex} and {@code addendIndex} on. */
+    static void multiplyAdd(
+            double[] left,
+            int leftIndex,
+            int rowCount,
+            double[] right,
+            double[] addend,
+            int addendIndex,
+            double[] target) {
         for (int column = 0; column < WIDTH; column += SPECIES.length()) {
             DoubleVector row0 = DoubleVector.fromArray(SPECIES, right, column);
             DoubleVector row1 = DoubleVector.fromArray(SPECIES, right, column + WIDTH);
@@ -91,16 +113,22 @@ final class PaddedMatrices {
             DoubleVector row7 = DoubleVector.fromArray(SPECIES, right, column + 7 * WIDTH);
             for (int index = 0; index < rowCount * WIDTH; index += WIDTH) {
                 // Two sums halve the latency.
-                DoubleVector even = DoubleVector.fromArray(SPECIES, addend, index + column);
-                even = DoubleVector.broadcast(SPECIES, left[index]).fma(row0, even);
-                DoubleVector odd =
-                        DoubleVector.broadcast(SPECIES, left[index + 1]).mul(row1);
-                even = DoubleVector.broadcast(SPECIES, left[index + 2]).fma(row2, even);
-                odd = DoubleVector.broadcast(SPECIES, left[index + 3]).fma(row3, odd);
-                even = DoubleVector.broadcast(SPECIES, left[index + 4]).fma(row4, even);
-                odd = DoubleVector.broadcast(SPECIES, left[index + 5]).fma(row5, odd);
-                even = DoubleVector.broadcast(SPECIES, left[index + 6]).fma(row6, even);
-                odd = DoubleVector.broadcast(SPECIES, left[index + 7]).fma(row7, odd);
+                DoubleVector even = DoubleVector.fromArray(SPECIES, addend, addendIndex + index + column);
+                even = DoubleVector.broadcast(SPECIES, left[leftIndex + index]).fma(row0, even);
+                DoubleVector odd = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 1])
+                        .mul(row1);
+                even = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 2])
+                        .fma(row2, even);
+                odd = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 3])
+                        .fma(row3, odd);
+                even = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 4])
+                        .fma(row4, even);
+                odd = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 5])
+                        .fma(row5, odd);
+                even = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 6])
+                        .fma(row6, even);
+                odd = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 7])
+                        .fma(row7, odd);
                 even.add(odd).intoArray(target, index + column);
             }
         }
@@ -119,11 +147,16 @@ final class PaddedMatrices {
 
     /** Multiplies the row of {@code matrix} at {@code index} by {@code vector}. */
     static double computeDot(double[] matrix, int index, double[] vector) {
+        return computeDot(matrix, index, vector, 0);
+    }
+
+    /** Multiplies the rows at {@code leftIndex} and {@code rightIndex}. */
+    static double computeDot(double[] left, int leftIndex, double[] right, int rightIndex) {
         double even = 0;
         double odd = 0;
         for (int i = 0; i < WIDTH; i += 2) {
-            even = fma(matrix[index + i], vector[i], even);
-            odd = fma(matrix[index + i + 1], vector[i + 1], odd);
+            even = fma(left[leftIndex + i], right[rightIndex + i], even);
+            odd = fma(left[leftIndex + i + 1], right[rightIndex + i + 1], odd);
         }
         return even + odd;
     }

@@ -1,12 +1,20 @@
 package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
-import static io.arimadb.model.likelihood.filter.PaddedMatrices.add;
-import static io.arimadb.model.likelihood.filter.PaddedMatrices.multiplyVector;
+import static io.arimadb.model.likelihood.filter.PaddedMatrices.addRows;
+import static io.arimadb.model.likelihood.filter.PaddedMatrices.computeDot;
+import static io.arimadb.model.likelihood.filter.PaddedMatrices.multiplyAdd;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.END_SCORE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.END_STATE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_SCORE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_STATE;
+import static io.arimadb.model.likelihood.filter.PieceBoundaries.getIndex;
+import static io.arimadb.model.series.ChunkValues.SPECIES;
 
 import io.arimadb.model.likelihood.filter.WindowLayout.Piece;
+import java.util.Arrays;
 import java.util.List;
-import org.hipparchus.util.MathArrays;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * Joins the pieces of a range, which a {@link BlockSweep} has run by themselves. Everything is linear in the states and in the corrections. Endless
@@ -16,115 +24,153 @@ final class PieceScan {
     private final ResponseTables tables;
     private final List<Piece> pieces;
     private final int[] missingRows;
-    private final PieceBoundaries[] boundaries;
+    private final double[] boundaries;
+    /** The rows after which the responses are 0. */
+    private final int responseLength;
 
-    // At the start of each piece, and at the end of the last.
-    private final double[][] states;
-    private final double[][] excesses;
+    private final double[] state = new double[WIDTH];
+    private final double[] excess = new double[WIDTH];
+    /** The score at the end of a piece, without what its start state and its corrections cause. */
+    private final double[] laterScore = new double[WIDTH];
 
-    /** @param boundaries from {@link BlockSweep#computeScores}, for all pieces of the window */
-    PieceScan(ResponseTables tables, List<Piece> pieces, int[] missingRows, PieceBoundaries[] boundaries) {
+    /** @param boundaries the {@link PieceBoundaries} from {@link BlockSweep#computeScores}, for all pieces of the window */
+    PieceScan(ResponseTables tables, List<Piece> pieces, int[] missingRows, double[] boundaries) {
         this.tables = tables;
         this.pieces = pieces;
         this.missingRows = missingRows;
         this.boundaries = boundaries;
-        states = new double[pieces.size() + 1][];
-        excesses = new double[pieces.size() + 1][];
+        responseLength = tables.impulses.length / WIDTH;
     }
 
     /** Adds to the {@code scores} of each piece what {@code startState} and the other pieces cause, if no row is corrected and no input follows. */
     void completeScores(double[] startState, double[] scores) {
-        states[0] = startState;
-        for (int i = 0; i < pieces.size(); i++) {
-            states[i + 1] = advanceState(i);
+        System.arraycopy(startState, 0, state, 0, WIDTH);
+        for (Piece piece : pieces) {
+            advanceState(piece);
         }
-        excesses[pieces.size()] = new double[WIDTH];
+        Arrays.fill(excess, 0);
+        for (int i = pieces.size() - 1; i >= 0; i--) {
+            propagateExcess(pieces.get(i));
+            addResponseScores(pieces.get(i), scores);
+        }
+    }
+
+    /** Requires {@link #completeScores}. */
+    double[] getStartScore() {
+        double[] score = new double[WIDTH];
+        addRows(boundaries, getIndex(pieces.getFirst(), START_STATE), excess, 0, score, 0);
+        return score;
+    }
+
+    /** Requires {@link #completeScores}. */
+    double[] getEndState() {
+        return state.clone();
+    }
+
+    /** Replaces the boundaries of the pieces by those of the corrected rows. {@code range} has those of the whole range, as if it were one piece. */
+    void writeBoundaries(double[] range, double[] corrections) {
+        System.arraycopy(range, START_STATE, state, 0, WIDTH);
+        for (Piece piece : pieces) {
+            advanceState(piece);
+            addResponses(
+                    state,
+                    tables.impulses,
+                    corrections,
+                    findTailIndex(piece),
+                    piece.endMissingIndex(),
+                    piece.endRow() - 1);
+        }
+        Arrays.setAll(excess, i -> range[END_SCORE + i] - state[i]);
         for (int i = pieces.size() - 1; i >= 0; i--) {
             Piece piece = pieces.get(i);
-            double[] later = getLaterScore(i);
-            excesses[i] = computeExcess(i, later);
-            for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
-                scores[index] += multiplyResponse(tables.crosses, getCrossIndex(piece, index), states[i])
-                        + multiplyResponse(tables.impulses, getImpulseIndex(piece, index), later);
+            int index = getIndex(piece, 0);
+            propagateExcess(piece);
+            addResponses(
+                    excess,
+                    tables.crosses,
+                    corrections,
+                    piece.firstMissingIndex(),
+                    findHeadEnd(piece),
+                    piece.firstRow());
+            addRows(boundaries, index + START_STATE, excess, 0, boundaries, index + START_SCORE);
+            if (i < pieces.size() - 1) {
+                int nextIndex = getIndex(pieces.get(i + 1), 0);
+                System.arraycopy(boundaries, nextIndex + START_STATE, boundaries, index + END_STATE, WIDTH);
+                System.arraycopy(boundaries, nextIndex + START_SCORE, boundaries, index + END_SCORE, WIDTH);
             }
         }
+        System.arraycopy(range, START_SCORE, boundaries, getIndex(pieces.getFirst(), START_SCORE), WIDTH);
+        System.arraycopy(range, END_STATE, boundaries, getIndex(pieces.getLast(), END_STATE), WIDTH);
+        System.arraycopy(range, END_SCORE, boundaries, getIndex(pieces.getLast(), END_SCORE), WIDTH);
     }
 
-    double[] getStartScore() {
-        return add(states[0], excesses[0]);
+    /** Records the {@link #state} as that at the start of {@code piece}, and replaces it by that at its end. */
+    private void advanceState(Piece piece) {
+        int startIndex = getIndex(piece, START_STATE);
+        System.arraycopy(state, 0, boundaries, startIndex, WIDTH);
+        multiplyAdd(
+                boundaries, startIndex, 1, getPower(piece).transposed(), boundaries, getIndex(piece, END_STATE), state);
     }
 
-    double[] getEndState() {
-        return states[pieces.size()];
+    /** Replaces the {@link #excess} at the end of {@code piece} by that at its start, and writes the {@link #laterScore}. */
+    private void propagateExcess(Piece piece) {
+        addRows(excess, 0, boundaries, getIndex(piece, END_STATE), laterScore, 0);
+        multiplyAdd(laterScore, 0, 1, getPower(piece).matrix(), boundaries, getIndex(piece, START_SCORE), excess);
     }
 
-    /** Replaces the boundaries of the pieces by those of the corrected rows. {@code range} has those of the whole range. */
-    void writeBoundaries(PieceBoundaries range, double[] corrections) {
-        int count = pieces.size();
-        states[0] = range.startState();
-        for (int i = 0; i < count; i++) {
-            Piece piece = pieces.get(i);
-            states[i + 1] = advanceState(i);
-            for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
-                addResponse(states[i + 1], corrections[index], tables.impulses, getImpulseIndex(piece, index));
+    private void addResponseScores(Piece piece, double[] scores) {
+        int startIndex = getIndex(piece, START_STATE);
+        int headEnd = findHeadEnd(piece);
+        int tailIndex = findTailIndex(piece);
+        for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
+            int row = missingRows[index];
+            double head = index < headEnd
+                    ? computeDot(tables.crosses, (row - piece.firstRow()) * WIDTH, boundaries, startIndex)
+                    : 0;
+            double tail = index >= tailIndex
+                    ? computeDot(tables.impulses, (piece.endRow() - 1 - row) * WIDTH, laterScore, 0)
+                    : 0;
+            scores[index] += head + tail;
+        }
+    }
+
+    /** Adds to {@code vector} each correction of an index range, times the row of {@code table} at its distance from {@code originRow}. */
+    private void addResponses(
+            double[] vector, double[] table, double[] corrections, int firstIndex, int endIndex, int originRow) {
+        for (int column = 0; column < WIDTH && firstIndex < endIndex; column += SPECIES.length()) {
+            DoubleVector sum = DoubleVector.fromArray(SPECIES, vector, column);
+            for (int index = firstIndex; index < endIndex; index++) {
+                int tableIndex = Math.abs(missingRows[index] - originRow) * WIDTH + column;
+                sum = DoubleVector.broadcast(SPECIES, corrections[index])
+                        .fma(DoubleVector.fromArray(SPECIES, table, tableIndex), sum);
             }
-        }
-        double[] endScore = range.endScore();
-        excesses[count] = MathArrays.ebeSubtract(endScore, states[count]);
-        states[count] = range.endState();
-        for (int i = count - 1; i >= 0; i--) {
-            Piece piece = pieces.get(i);
-            excesses[i] = computeExcess(i, getLaterScore(i));
-            for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
-                addResponse(excesses[i], corrections[index], tables.crosses, getCrossIndex(piece, index));
-            }
-            double[] startScore = i == 0 ? range.startScore() : add(states[i], excesses[i]);
-            boundaries[piece.index()] = new PieceBoundaries(states[i], states[i + 1], startScore, endScore);
-            endScore = startScore;
+            sum.intoArray(vector, column);
         }
     }
 
-    private static double multiplyResponse(double[] table, int index, double[] vector) {
-        return index < table.length ? PaddedMatrices.computeDot(table, index, vector) : 0;
-    }
-
-    private static void addResponse(double[] vector, double factor, double[] table, int index) {
-        if (index < table.length) {
-            PaddedMatrices.addMultiple(vector, 0, factor, table, index);
+    /** Returns the end of the indexes of the missing rows that the start state of {@code piece} reaches. */
+    private int findHeadEnd(Piece piece) {
+        int index = piece.endRow() - piece.firstRow() <= responseLength
+                ? piece.endMissingIndex()
+                : piece.firstMissingIndex();
+        while (index < piece.endMissingIndex() && missingRows[index] - piece.firstRow() < responseLength) {
+            index++;
         }
+        return index;
     }
 
-    private double[] advanceState(int position) {
-        return multiplyVector(
-                states[position],
-                getPower(position).transposed(),
-                getOwn(position).endState());
+    /** Returns the index of the first missing row whose correction reaches the end state of {@code piece}. */
+    private int findTailIndex(Piece piece) {
+        int index = piece.endRow() - piece.firstRow() <= responseLength
+                ? piece.firstMissingIndex()
+                : piece.endMissingIndex();
+        while (index > piece.firstMissingIndex() && piece.endRow() - missingRows[index - 1] <= responseLength) {
+            index--;
+        }
+        return index;
     }
 
-    /** Returns the score at the end of a piece, without what its start state and its corrections cause. */
-    private double[] getLaterScore(int position) {
-        return add(excesses[position + 1], getOwn(position).endState());
-    }
-
-    private double[] computeExcess(int position, double[] laterScore) {
-        return multiplyVector(
-                laterScore, getPower(position).matrix(), getOwn(position).startScore());
-    }
-
-    private PieceBoundaries getOwn(int position) {
-        return boundaries[pieces.get(position).index()];
-    }
-
-    private ResponseTables.Power getPower(int position) {
-        return tables.getPower(
-                pieces.get(position).endRow() - pieces.get(position).firstRow());
-    }
-
-    private int getCrossIndex(Piece piece, int missingIndex) {
-        return (missingRows[missingIndex] - piece.firstRow()) * WIDTH;
-    }
-
-    private int getImpulseIndex(Piece piece, int missingIndex) {
-        return (piece.endRow() - 1 - missingRows[missingIndex]) * WIDTH;
+    private ResponseTables.Power getPower(Piece piece) {
+        return tables.getPower(piece.endRow() - piece.firstRow());
     }
 }

@@ -7,6 +7,7 @@ import static io.arimadb.model.likelihood.filter.Matrices.negate;
 import static io.arimadb.model.likelihood.filter.Matrices.transpose;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 
+import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
@@ -24,7 +25,7 @@ final class RangeSolution {
     private final Boundary startAdjoint;
     private final Boundary end;
     private final DD[] endScore;
-    private final PieceBoundaries smoothed;
+    private final double[] smoothed;
     private final DD[][] conversionWeights;
     private final double edgeVariance;
 
@@ -54,7 +55,7 @@ final class RangeSolution {
         filter.solveCorrections(change);
         double[] smoothedEnd = PaddedMatrices.add(scan.getEndState(), change);
         endScore = later.computeScore(toPredictions(smoothedEnd));
-        smoothed = new PieceBoundaries(smoothedStart, smoothedEnd, toScore(startAdjoint.vector()), toScore(endScore));
+        smoothed = Doubles.concat(smoothedStart, smoothedEnd, toScore(startAdjoint.vector()), toScore(endScore));
 
         DD[][] startCovariance = multiply(startDamping.matrix(), start.matrix());
         double[] covariance = PaddedMatrices.fromMatrix(computeCongruence(basis.fromPredictions, startCovariance));
@@ -86,8 +87,8 @@ final class RangeSolution {
         return endScore;
     }
 
-    /** Returns the boundaries of the corrected rows. */
-    PieceBoundaries getSmoothedBoundaries() {
+    /** Returns the {@link PieceBoundaries} of the corrected rows. */
+    double[] getSmoothedBoundaries() {
         return smoothed;
     }
 
@@ -131,8 +132,8 @@ final class RangeSolution {
                 identity,
                 computeCongruence(
                         transpose(basis.toPredictions), later.adjoint().matrix())));
-        double[] laterScore = toScore(later.computeScore(toPredictions(scan.getEndState())));
-        double[] score = MathArrays.ebeSubtract(scan.getEndState(), laterScore);
+        double[] endState = scan.getEndState();
+        double[] score = MathArrays.ebeSubtract(endState, toScore(later.computeScore(toPredictions(endState))));
         filter.eliminateCorrections(matrix, score);
         DD[] negatedScore = DoubleDoubles.subtractVectors(
                 PaddedMatrices.toVector(score, size), PaddedMatrices.toVector(scan.getStartScore(), size));

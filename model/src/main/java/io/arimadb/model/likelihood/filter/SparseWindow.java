@@ -32,7 +32,9 @@ final class SparseWindow {
     /** For each missing row its score, and then its correction. */
     private final double[] values;
 
-    private final PieceBoundaries[] boundaries;
+    /** See {@link PieceBoundaries}. */
+    private final double[] boundaries;
+
     private final WeightGradient sseGradient;
     private final WeightGradient logDeterminantGradient;
     private DD edgeSse = DD.ZERO;
@@ -66,7 +68,7 @@ final class SparseWindow {
         size = model.shape.getSize();
         sweep = new BlockSweep(model.expanded, basis, layout.missingRows);
         values = new double[getValueCount(layout)];
-        boundaries = new PieceBoundaries[layout.getPieceCount()];
+        boundaries = new double[PieceBoundaries.DOUBLE_COUNT * layout.getPieceCount()];
         sseGradient = new WeightGradient(size);
         logDeterminantGradient = new WeightGradient(size);
         startAdjoint = Boundary.createZero(size);
