@@ -8,47 +8,48 @@ import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_SCORE;
 import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_STATE;
 import static io.arimadb.model.likelihood.filter.PieceBoundaries.getIndex;
 import static io.arimadb.model.likelihood.filter.ResidualBasis.MAX_SIZE;
+import static io.arimadb.model.likelihood.filter.SweepLoop.AR_SUMS;
+import static io.arimadb.model.likelihood.filter.SweepLoop.MA_SUMS;
+import static io.arimadb.model.likelihood.filter.SweepLoop.OUTPUT_SUM;
+import static io.arimadb.model.likelihood.filter.SweepLoop.SQUARE_SUM;
+import static io.arimadb.model.likelihood.filter.SweepLoop.STATE_ROW_COUNT;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
-import static io.arimadb.model.series.ChunkValues.SPECIES;
 import static java.lang.Math.fma;
 
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.likelihood.filter.SweepLoop.Operation;
 import io.arimadb.model.likelihood.filter.WindowLayout.Block;
 import io.arimadb.model.likelihood.filter.WindowLayout.Piece;
 import java.util.Arrays;
-import jdk.incubator.vector.DoubleVector;
+import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 
 /**
  * Runs the CSS recurrence forward over the pieces of a block, for the residuals {@code e}, and its adjoint backward, for {@code u = e / theta(F)}. The
  * <i>score</i> of a missing row, half of the derivative of SSE by its value, is {@code a(F) u}. A piece reads no row outside it. Not thread-safe.
- *
- * <p>The loops have the terms of the largest order, which cost little more than the latency of one. They call no helper that takes or returns a vector,
- * since one that is not inlined allocates it on the heap.
  */
 final class BlockSweep {
-    static final int MAX_P = 5;
-
-    // The sums of a lane: e times e, u, then the values and e times the later u.
-    private static final int SQUARE_SUM = 0;
-    private static final int OUTPUT_SUM = 1;
-    private static final int AR_SUMS = 2;
-    private static final int MA_SUMS = AR_SUMS + MAX_P;
-    private static final int SUM_COUNT = MA_SUMS + ResidualBasis.CORE_SIZE;
+    static final int MAX_P = SweepLoop.MAX_P;
 
     private final ResidualBasis basis;
     private final int[] missingRows;
-    private final boolean hasMaTerms;
-    private final double mean;
+    private final int p;
+    private final int q;
     private final double[] arWeights;
     private final double[] integratedArWeights;
-    private final double[] maWeights;
-    /** The forward loop's last values and residuals. */
-    private final double[] lags = new double[(MAX_P + ResidualBasis.CORE_SIZE) * LANE_COUNT];
+    private final SweepKernel forward;
+    private final SweepKernel forwardWithInputs;
+    private final SweepKernel backward;
+    private final SweepKernel backwardSums;
+    /** The values after a block, which are 0 once they are centered. */
+    private final double[] means = new double[WIDTH * LANE_COUNT];
 
-    private final double[] laneSums = new double[SUM_COUNT * LANE_COUNT];
-    private final DD[] sums = DoubleDoubles.createZeros(SUM_COUNT);
+    private final double[] loopState = new double[STATE_ROW_COUNT * LANE_COUNT];
+    private final DD[] sums = DoubleDoubles.createZeros(STATE_ROW_COUNT);
+    /** The indexes in {@link #sums} that the model's coefficients need. */
+    private final int[] sumIndexes;
+
     private final double[] correctionSums = new double[MAX_SIZE];
     private final double[] vector = new double[WIDTH];
     private final double[] boundary = new double[WIDTH];
@@ -64,26 +65,32 @@ final class BlockSweep {
     BlockSweep(ExpandedModel model, ResidualBasis basis, int[] missingRows) {
         this.basis = basis;
         this.missingRows = missingRows;
-        hasMaTerms = model.getOrder().getMaLag() > 0;
-        mean = model.getMean().hi();
+        p = model.getOrder().getArLag();
+        q = model.getOrder().getMaLag();
         arWeights = PaddedMatrices.fromVector(model.getArWeights());
         integratedArWeights = PaddedMatrices.fromVector(model.getIntegratedArWeights());
-        maWeights = PaddedMatrices.fromVector(model.getMaWeights());
+        forward = new SweepKernel(Operation.FORWARD, model);
+        forwardWithInputs = new SweepKernel(Operation.FORWARD_WITH_INPUTS, model);
+        backward = new SweepKernel(Operation.BACKWARD, model);
+        backwardSums = new SweepKernel(Operation.BACKWARD_SUMS, model);
+        Arrays.fill(means, model.getMean().hi());
+        sumIndexes = IntStream.range(0, MA_SUMS + q)
+                .filter(i -> i == OUTPUT_SUM ? model.hasMean() : i < AR_SUMS + p || i >= MA_SUMS)
+                .toArray();
     }
 
     /** Writes the {@code scores} and the {@code boundaries} of each piece by itself: from a start state and an end score of 0. */
     void computeScores(Tile tile, Block block, double[] scores, double[] boundaries) {
         double[] signals = tile.signals;
         int length = block.endStep() - block.firstStep();
-        Arrays.fill(signals, 0, (length + WIDTH) * LANE_COUNT, 0);
-        computeResiduals(tile, block);
+        computeOwnResiduals(tile, block);
         for (Piece piece : block.pieces()) {
             readLane(signals, length, piece, basis.residualsToState);
             System.arraycopy(boundary, 0, boundaries, getIndex(piece, END_STATE), WIDTH);
         }
         Arrays.fill(signals, length * LANE_COUNT, (length + WIDTH) * LANE_COUNT, 0);
-        for (int lane = 0; hasMaTerms && lane < LANE_COUNT; lane += SPECIES.length()) {
-            filterBackward(maWeights, signals, lane, length);
+        if (q > 0) {
+            backward.runSteps(ZERO, 0, signals, loopState, 0, length);
         }
         for (Piece piece : block.pieces()) {
             readLane(signals, 0, piece, basis.outputsToScore);
@@ -98,29 +105,28 @@ final class BlockSweep {
     void addSums(Tile tile, Block block, double[] corrections, double[] boundaries) {
         double[] signals = tile.signals;
         int length = block.endStep() - block.firstStep();
-        Arrays.fill(signals, 0, (length + WIDTH) * LANE_COUNT, 0);
+        GapSpans spans = GapSpans.of(block, missingRows);
+        clearInputs(signals, spans);
         for (Piece piece : block.pieces()) {
             writeLane(signals, 0, piece, boundaries, START_STATE, basis.stateToInputs);
             addCorrections(signals, piece, corrections);
         }
-        computeResiduals(tile, block);
+        computeCorrectedResiduals(tile, block, spans);
         for (Piece piece : block.pieces()) {
             readLane(signals, length, piece, basis.residualsToState);
             compareBoundary(boundaries, getIndex(piece, END_STATE));
             writeLane(signals, length, piece, boundaries, END_SCORE, basis.scoreToOutputs);
         }
-        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-            sumBackward(tile.values, (block.firstStep() - tile.firstStep) * LANE_COUNT, signals, lane, length);
-        }
+        backwardSums.runSteps(tile.values, getValueOffset(tile, block), signals, loopState, 0, length);
         for (Piece piece : block.pieces()) {
             readLane(signals, 0, piece, basis.outputsToScore);
             compareBoundary(boundaries, getIndex(piece, START_SCORE));
             addCorrectionSums(signals, piece, corrections);
         }
-        for (int i = 0; i < SUM_COUNT; i++) {
+        for (int i : sumIndexes) {
             double sum = 0;
             for (Piece piece : block.pieces()) {
-                sum += laneSums[i * LANE_COUNT + piece.lane()];
+                sum += loopState[i * LANE_COUNT + piece.lane()];
             }
             sums[i] = sums[i].add(sum);
         }
@@ -141,10 +147,10 @@ final class BlockSweep {
         for (int i = 0; i < gradient.byAr.length; i++) {
             arGain = arGain.subtract(arWeights[i]);
             gradient.byIntegratedAr[i] = gradient.byIntegratedAr[i].subtract(2 * correctionSums[i]);
-            if (i < MAX_P) {
+            if (i < p) {
                 gradient.byAr[i] = gradient.byAr[i].subtract(sums[AR_SUMS + i].multiply(2));
             }
-            if (i < ResidualBasis.CORE_SIZE) {
+            if (i < q) {
                 gradient.byMa[i] = gradient.byMa[i].subtract(sums[MA_SUMS + i].multiply(2));
             }
         }
@@ -219,135 +225,46 @@ final class BlockSweep {
         }
     }
 
-    /** Replaces the signals, which add to the MA filter's input, by the residuals. Those after the block follow from its rows alone. */
-    private void computeResiduals(Tile tile, Block block) {
+    /** Writes the residuals of the block by itself to the signals. Without MA terms, only those near gaps have an effect on the scores. */
+    private void computeOwnResiduals(Tile tile, Block block) {
         int length = block.endStep() - block.firstStep();
-        Arrays.fill(lags, 0);
-        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-            filterForward(
-                    tile.values, (block.firstStep() - tile.firstStep) * LANE_COUNT, mean, tile.signals, lane, length);
-            filterForward(ZERO, -length * LANE_COUNT, 0, tile.signals, length * LANE_COUNT + lane, WIDTH);
+        int offset = getValueOffset(tile, block);
+        Arrays.fill(loopState, 0);
+        if (q > 0) {
+            forward.runSteps(tile.values, offset, tile.signals, loopState, 0, length);
+        } else {
+            GapSpans spans = GapSpans.of(block, missingRows);
+            for (int step = 0; step < length; step = spans.findEndStep(step)) {
+                if (spans.isNear(step)) {
+                    forward.runSteps(tile.values, offset, tile.signals, loopState, step, spans.findEndStep(step));
+                }
+            }
+        }
+        forward.runSteps(means, -length * LANE_COUNT, tile.signals, loopState, length, length + WIDTH);
+    }
+
+    /** Replaces the inputs by the residuals. Those after the block follow from its rows alone. */
+    private void computeCorrectedResiduals(Tile tile, Block block, GapSpans spans) {
+        int length = spans.length();
+        int offset = getValueOffset(tile, block);
+        Arrays.fill(loopState, 0);
+        for (int step = 0; step < length; step = spans.findEndStep(step)) {
+            (spans.isNear(step) ? forwardWithInputs : forward)
+                    .runSteps(tile.values, offset, tile.signals, loopState, step, spans.findEndStep(step));
+        }
+        forwardWithInputs.runSteps(means, -length * LANE_COUNT, tile.signals, loopState, length, length + WIDTH);
+    }
+
+    /** The signals near gaps and after the block are the <i>inputs</i>, which add to those of the MA filter. */
+    private static void clearInputs(double[] signals, GapSpans spans) {
+        for (int step = 0; step < spans.length(); step = spans.findEndStep(step)) {
+            if (spans.isNear(step)) {
+                Arrays.fill(signals, step * LANE_COUNT, (spans.findEndStep(step) + WIDTH) * LANE_COUNT, 0);
+            }
         }
     }
 
-    /** The signal at an index has its value at that index plus {@code offset}. */
-    private void filterForward(
-            double[] values, int offset, double center, double[] signals, int firstIndex, int stepCount) {
-        int lane = firstIndex % LANE_COUNT;
-        DoubleVector centers = DoubleVector.broadcast(SPECIES, center);
-        DoubleVector ar1 = DoubleVector.broadcast(SPECIES, -arWeights[0]);
-        DoubleVector ar2 = DoubleVector.broadcast(SPECIES, -arWeights[1]);
-        DoubleVector ar3 = DoubleVector.broadcast(SPECIES, -arWeights[2]);
-        DoubleVector ar4 = DoubleVector.broadcast(SPECIES, -arWeights[3]);
-        DoubleVector ar5 = DoubleVector.broadcast(SPECIES, -arWeights[4]);
-        DoubleVector ma1 = DoubleVector.broadcast(SPECIES, -maWeights[0]);
-        DoubleVector ma2 = DoubleVector.broadcast(SPECIES, -maWeights[1]);
-        DoubleVector ma3 = DoubleVector.broadcast(SPECIES, -maWeights[2]);
-        DoubleVector input1 = DoubleVector.fromArray(SPECIES, lags, lane);
-        DoubleVector input2 = DoubleVector.fromArray(SPECIES, lags, lane + LANE_COUNT);
-        DoubleVector input3 = DoubleVector.fromArray(SPECIES, lags, lane + 2 * LANE_COUNT);
-        DoubleVector input4 = DoubleVector.fromArray(SPECIES, lags, lane + 3 * LANE_COUNT);
-        DoubleVector input5 = DoubleVector.fromArray(SPECIES, lags, lane + 4 * LANE_COUNT);
-        DoubleVector residual1 = DoubleVector.fromArray(SPECIES, lags, lane + 5 * LANE_COUNT);
-        DoubleVector residual2 = DoubleVector.fromArray(SPECIES, lags, lane + 6 * LANE_COUNT);
-        DoubleVector residual3 = DoubleVector.fromArray(SPECIES, lags, lane + 7 * LANE_COUNT);
-        for (int index = firstIndex; index < firstIndex + stepCount * LANE_COUNT; index += LANE_COUNT) {
-            DoubleVector input =
-                    DoubleVector.fromArray(SPECIES, values, index + offset).sub(centers);
-            DoubleVector sum = DoubleVector.fromArray(SPECIES, signals, index).add(input);
-            sum = ar5.fma(input5, ar4.fma(input4, ar3.fma(input3, ar2.fma(input2, ar1.fma(input1, sum)))));
-            DoubleVector residual = ma1.fma(residual1, ma2.fma(residual2, ma3.fma(residual3, sum)));
-            residual.intoArray(signals, index);
-            input5 = input4;
-            input4 = input3;
-            input3 = input2;
-            input2 = input1;
-            input1 = input;
-            residual3 = residual2;
-            residual2 = residual1;
-            residual1 = residual;
-        }
-        input1.intoArray(lags, lane);
-        input2.intoArray(lags, lane + LANE_COUNT);
-        input3.intoArray(lags, lane + 2 * LANE_COUNT);
-        input4.intoArray(lags, lane + 3 * LANE_COUNT);
-        input5.intoArray(lags, lane + 4 * LANE_COUNT);
-        residual1.intoArray(lags, lane + 5 * LANE_COUNT);
-        residual2.intoArray(lags, lane + 6 * LANE_COUNT);
-        residual3.intoArray(lags, lane + 7 * LANE_COUNT);
-    }
-
-    /** Applies the inverse MA filter to one vector of lanes of {@code signals}, backward from zero outputs after {@code stepCount} steps. */
-    static void filterBackward(double[] maWeights, double[] signals, int lane, int stepCount) {
-        DoubleVector ma1 = DoubleVector.broadcast(SPECIES, -maWeights[0]);
-        DoubleVector ma2 = DoubleVector.broadcast(SPECIES, -maWeights[1]);
-        DoubleVector ma3 = DoubleVector.broadcast(SPECIES, -maWeights[2]);
-        DoubleVector output1 = DoubleVector.zero(SPECIES);
-        DoubleVector output2 = output1;
-        DoubleVector output3 = output1;
-        for (int index = (stepCount - 1) * LANE_COUNT + lane; index >= 0; index -= LANE_COUNT) {
-            DoubleVector output = ma1.fma(
-                    output1, ma2.fma(output2, ma3.fma(output3, DoubleVector.fromArray(SPECIES, signals, index))));
-            output.intoArray(signals, index);
-            output3 = output2;
-            output2 = output1;
-            output1 = output;
-        }
-    }
-
-    /** As {@link #filterBackward} from the outputs after the block, and writes the {@link #laneSums}. */
-    private void sumBackward(double[] values, int offset, double[] signals, int lane, int stepCount) {
-        int endIndex = stepCount * LANE_COUNT + lane;
-        DoubleVector centers = DoubleVector.broadcast(SPECIES, mean);
-        DoubleVector ma1 = DoubleVector.broadcast(SPECIES, -maWeights[0]);
-        DoubleVector ma2 = DoubleVector.broadcast(SPECIES, -maWeights[1]);
-        DoubleVector ma3 = DoubleVector.broadcast(SPECIES, -maWeights[2]);
-        DoubleVector output1 = DoubleVector.fromArray(SPECIES, signals, endIndex);
-        DoubleVector output2 = DoubleVector.fromArray(SPECIES, signals, endIndex + LANE_COUNT);
-        DoubleVector output3 = DoubleVector.fromArray(SPECIES, signals, endIndex + 2 * LANE_COUNT);
-        DoubleVector output4 = DoubleVector.fromArray(SPECIES, signals, endIndex + 3 * LANE_COUNT);
-        DoubleVector output5 = DoubleVector.fromArray(SPECIES, signals, endIndex + 4 * LANE_COUNT);
-        DoubleVector squares = DoubleVector.zero(SPECIES);
-        DoubleVector outputs = squares;
-        DoubleVector byAr1 = squares;
-        DoubleVector byAr2 = squares;
-        DoubleVector byAr3 = squares;
-        DoubleVector byAr4 = squares;
-        DoubleVector byAr5 = squares;
-        DoubleVector byMa1 = squares;
-        DoubleVector byMa2 = squares;
-        DoubleVector byMa3 = squares;
-        for (int index = endIndex - LANE_COUNT; index >= 0; index -= LANE_COUNT) {
-            DoubleVector residual = DoubleVector.fromArray(SPECIES, signals, index);
-            DoubleVector input =
-                    DoubleVector.fromArray(SPECIES, values, index + offset).sub(centers);
-            DoubleVector output = ma1.fma(output1, ma2.fma(output2, ma3.fma(output3, residual)));
-            output.intoArray(signals, index);
-            squares = residual.fma(residual, squares);
-            outputs = outputs.add(output);
-            byAr1 = input.fma(output1, byAr1);
-            byAr2 = input.fma(output2, byAr2);
-            byAr3 = input.fma(output3, byAr3);
-            byAr4 = input.fma(output4, byAr4);
-            byAr5 = input.fma(output5, byAr5);
-            byMa1 = residual.fma(output1, byMa1);
-            byMa2 = residual.fma(output2, byMa2);
-            byMa3 = residual.fma(output3, byMa3);
-            output5 = output4;
-            output4 = output3;
-            output3 = output2;
-            output2 = output1;
-            output1 = output;
-        }
-        squares.intoArray(laneSums, SQUARE_SUM * LANE_COUNT + lane);
-        outputs.intoArray(laneSums, OUTPUT_SUM * LANE_COUNT + lane);
-        byAr1.intoArray(laneSums, AR_SUMS * LANE_COUNT + lane);
-        byAr2.intoArray(laneSums, (AR_SUMS + 1) * LANE_COUNT + lane);
-        byAr3.intoArray(laneSums, (AR_SUMS + 2) * LANE_COUNT + lane);
-        byAr4.intoArray(laneSums, (AR_SUMS + 3) * LANE_COUNT + lane);
-        byAr5.intoArray(laneSums, (AR_SUMS + 4) * LANE_COUNT + lane);
-        byMa1.intoArray(laneSums, MA_SUMS * LANE_COUNT + lane);
-        byMa2.intoArray(laneSums, (MA_SUMS + 1) * LANE_COUNT + lane);
-        byMa3.intoArray(laneSums, (MA_SUMS + 2) * LANE_COUNT + lane);
+    private static int getValueOffset(Tile tile, Block block) {
+        return (block.firstStep() - tile.firstStep) * LANE_COUNT;
     }
 }

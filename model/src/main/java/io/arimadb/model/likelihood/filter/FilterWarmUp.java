@@ -18,12 +18,14 @@ public final class FilterWarmUp {
     private FilterWarmUp() {}
 
     /**
-     * Takes over a minute of processor time, so it first waits until this process has filtered a long series.
+     * Compiles the sparse solver's loops without a mean. The others take over a minute of processor time, so it then waits until this process has filtered a long series.
      *
      * @param idleWait is called before each loop
      */
     public static void compileLoops(IdleWait idleWait) throws InterruptedException {
+        SweepKernel.compileLoops(false, idleWait);
         GeneratedFilterKernel.awaitHotVectorLoop();
+        SweepKernel.compileLoops(true, idleWait);
         for (int d : DIFFERENCE_COUNTS) {
             for (int p = 0; p <= MAX_P; p++) {
                 for (int q = 0; q <= MAX_Q; q++) {

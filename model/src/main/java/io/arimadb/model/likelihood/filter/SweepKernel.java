@@ -1,0 +1,99 @@
+package io.arimadb.model.likelihood.filter;
+
+import static io.arimadb.model.likelihood.filter.SweepLoop.MAX_P;
+import static io.arimadb.model.likelihood.filter.SweepLoop.MAX_Q;
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+
+import io.arimadb.model.kernel.KernelWarmUp.IdleWait;
+import io.arimadb.model.kernel.LoopCompiler;
+import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.likelihood.filter.SweepLoop.Key;
+import io.arimadb.model.likelihood.filter.SweepLoop.Operation;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+
+/**
+ * Runs one {@link Operation} of a model on all lanes. Until the loop of its order is compiled, it runs that of the largest order, which gives the same
+ * bits. See journal/sparse-sweeps.md. Thread-safe.
+ */
+final class SweepKernel {
+    /** A compilation takes 45 ms, and saves 0.5 ns a step with AVX-512 and 2 ns with AVX2. */
+    private static final long COMPILATION_STEP_COUNT = 40_000_000;
+
+    private static final int MAX_ROUND_COUNT = 1000;
+    private static final Map<Key, TieredLoop<Key, SweepLoop>> LOOPS = new ConcurrentHashMap<>();
+    private static final Map<Key, SweepLoop> GENERAL_LOOPS = new ConcurrentHashMap<>();
+
+    private final double[] weights = new double[SweepLoop.WEIGHT_COUNT];
+    private final TieredLoop<Key, SweepLoop> tiered;
+
+    SweepKernel(Operation operation, ExpandedModel model) {
+        int p = model.getOrder().getArLag();
+        int q = model.getOrder().getMaLag();
+        for (int i = 0; i < p; i++) {
+            weights[i] = -model.getArWeights()[i].hi();
+        }
+        for (int i = 0; i < q; i++) {
+            weights[SweepLoop.MA_WEIGHTS + i] = -model.getMaWeights()[i].hi();
+        }
+        weights[SweepLoop.MEAN_WEIGHT] = model.getMean().hi();
+        tiered = getLoop(Key.of(operation, p, q, model.hasMean()));
+    }
+
+    /** Compiles the general loops, and then those of all orders with or without a mean. {@code idleWait} is called before each loop. */
+    static void compileLoops(boolean hasMean, IdleWait idleWait) throws InterruptedException {
+        for (Operation operation : Operation.values()) {
+            idleWait.waitUntilIdle();
+            LoopCompiler.awaitCompilation(bindToZeros(getGeneralLoop(getGeneralKey(operation))), MAX_ROUND_COUNT);
+        }
+        for (Operation operation : Operation.values()) {
+            for (int q = operation == Operation.BACKWARD ? 1 : 0; q <= MAX_Q; q++) {
+                for (int p = 0; p <= MAX_P; p++) {
+                    idleWait.waitUntilIdle();
+                    getLoop(Key.of(operation, p, q, hasMean)).compile();
+                }
+            }
+        }
+    }
+
+    /** Runs the steps of {@code signals} from {@code firstStep} up to {@code endStep}, of which there is at least one. See {@link SweepLoop#runSteps}. */
+    void runSteps(double[] values, int valueOffset, double[] signals, double[] state, int firstStep, int endStep) {
+        Key key = tiered.key;
+        SweepLoop loop = tiered.getCompiled();
+        if (loop == null) {
+            tiered.countFallbackSteps(endStep - firstStep, COMPILATION_STEP_COUNT);
+            key = getGeneralKey(key.operation());
+            loop = getGeneralLoop(key);
+        }
+        int laneCount = key.getLaneCount();
+        for (int lane = 0; lane < LANE_COUNT; lane += laneCount) {
+            loop.runSteps(
+                    weights,
+                    values,
+                    valueOffset,
+                    signals,
+                    state,
+                    firstStep * LANE_COUNT + lane,
+                    endStep * LANE_COUNT + lane);
+        }
+    }
+
+    private static TieredLoop<Key, SweepLoop> getLoop(Key key) {
+        return LOOPS.computeIfAbsent(
+                key, _ -> new TieredLoop<>(key, SweepLoopGenerator::generateLoop, SweepKernel::bindToZeros));
+    }
+
+    private static Key getGeneralKey(Operation operation) {
+        return Key.of(operation, MAX_P, MAX_Q, true);
+    }
+
+    private static SweepLoop getGeneralLoop(Key key) {
+        return GENERAL_LOOPS.computeIfAbsent(key, SweepLoopGenerator::generateLoop);
+    }
+
+    private static IntConsumer bindToZeros(SweepLoop loop) {
+        double[] zeros = new double[(LoopCompiler.MAX_STEP_COUNT + SweepLoop.STATE_ROW_COUNT) * LANE_COUNT];
+        return stepCount -> loop.runSteps(zeros, zeros, 0, zeros, zeros, 0, stepCount * LANE_COUNT);
+    }
+}
