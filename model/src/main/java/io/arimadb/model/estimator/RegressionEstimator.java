@@ -52,6 +52,7 @@ import java.util.stream.DoubleStream;
  *
  * <p>The optimizer moves only the ARIMA coefficients. At each point, the regressors' best coefficients come from the first of these forms that applies. A
  * summary has the lagged products of all pairs of terms for 2^10, 2^12 or 2^14 lags. It needs 16 times as many rows, and at most 42, 20 or 8 terms.
+ * Fourier terms on rows with consecutive times do not count for those limits, as long as all terms are at most 88, 42 or 20.
  *
  * <ol>
  *   <li>A corrected summary: at least 2^17 rows, and the filter's weights fall to 1e-3 within a summary. With missing readings or the exact likelihood, at
@@ -94,7 +95,8 @@ final class RegressionEstimator {
     }
 
     /** @param isSequential whether the fit ends with scalar passes over all rows on the calling thread */
-    FittedModel fitOrder(RegressionSeries series, Order order, FitListener listener, boolean isSequential) {
+    FittedModel fitOrder(RegressionSeries source, Order order, FitListener listener, boolean isSequential) {
+        RegressionSeries series = source.withVersion(options.version());
         listener.onPhase(FitPhase.SUMMARIZING);
         int termCount = series.spec().listTermNames().size();
         ChunkedSeries rows = series.rows();

@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -57,6 +58,18 @@ public final class ColumnFilter {
         states = new double[equation.getStateLength()][means.length];
     }
 
+    private ColumnFilter(ColumnFilter source, int[] indexes) {
+        equation = source.equation;
+        stationaryRow = source.stationaryRow;
+        hasStationaryStart = source.hasStationaryStart;
+        gains = source.gains;
+        means = selectElements(source.means, indexes);
+        intercepts = selectElements(source.intercepts, indexes);
+        errors = new double[indexes.length];
+        states = new double[source.states.length][];
+        Arrays.setAll(states, i -> selectElements(source.getState(i), indexes));
+    }
+
     /** Returns the factor by which a filter multiplies the means. */
     public static double computeArGain(Order order, double[] coefficients) {
         return Arrays.stream(LagPolynomials.expandAr(order, coefficients)).sum();
@@ -71,7 +84,27 @@ public final class ColumnFilter {
     /** Returns a bound on the heap that a filter of {@code columnCount} columns takes. */
     public static long estimateBytes(Order order, int columnCount) {
         return KalmanFilter.estimateBytes(order)
-                + 2L * Double.BYTES * ExpandedModel.getStateSize(order) * (columnCount + 2);
+                + 3L * Double.BYTES * ExpandedModel.getStateSize(order) * (columnCount + 2);
+    }
+
+    /** Returns whether the gains stay constant until the next row without a reading. */
+    public boolean hasConstantGains() {
+        return gains != null && gains.isStateKnown();
+    }
+
+    /** Returns a filter that continues the columns at {@code indexes}, for readings only. Requires {@link #hasConstantGains}. */
+    public ColumnFilter selectColumns(int[] indexes) {
+        checkState(hasConstantGains(), "selectColumns requires constant gains");
+        return new ColumnFilter(this, indexes);
+    }
+
+    /** Copies the state of {@code selection}, which {@link #selectColumns} returned for {@code indexes}. */
+    public void replaceColumns(int[] indexes, ColumnFilter selection) {
+        for (int i = 0; i < states.length; i++) {
+            for (int column = 0; column < indexes.length; column++) {
+                getState(i)[indexes[column]] = selection.getState(i)[column];
+            }
+        }
     }
 
     /** Moves past a row without a reading, whose {@link RowMask} code is {@code code}. */
@@ -119,6 +152,10 @@ public final class ColumnFilter {
             row[column] = scale * errors[column];
         }
         return true;
+    }
+
+    private static double[] selectElements(double[] values, int[] indexes) {
+        return Arrays.stream(indexes).mapToDouble(index -> values[index]).toArray();
     }
 
     private static ModelEquation createEquation(Order order, double[] coefficients) {

@@ -15,6 +15,7 @@ import io.arimadb.model.summary.Differencing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Sums the {@link CrossSpectra#computeProducts} of a regression series, after the differences of {@code order}. Its columns are the
@@ -22,10 +23,17 @@ import java.util.function.BiFunction;
  * With missing readings the sums are approximate: each column has a straight line across the gaps that lie within one block.
  *
  * @param mean has one element, or none
+ * @param omitsFourierTerms whether the Fourier terms are in the errors only, and are not columns
  * @param energies the result of a {@link ColumnEnergiesTask}, for fixed-point sums, which workers can add up in any order. Empty for floating-point sums
  */
 public record CrossProductsTask(
-        Design design, Order order, double[] coefficients, double[] mean, int lagCount, double[] energies)
+        Design design,
+        Order order,
+        double[] coefficients,
+        double[] mean,
+        int lagCount,
+        boolean omitsFourierTerms,
+        double[] energies)
         implements ChunkTask {
     /** Takes the arguments of {@link CrossSpectra#addBlock}. */
     interface BlockConsumer {
@@ -33,11 +41,15 @@ public record CrossProductsTask(
     }
 
     CrossProductsTask withEnergies(double[] value) {
-        return new CrossProductsTask(design, order, coefficients, mean, lagCount, value);
+        return new CrossProductsTask(design, order, coefficients, mean, lagCount, omitsFourierTerms, value);
+    }
+
+    CrossProductsTask withoutFourierColumns() {
+        return new CrossProductsTask(design, order, coefficients, mean, lagCount, true, energies);
     }
 
     int getColumnCount() {
-        return coefficients.length + mean.length + 1;
+        return countRegressorColumns() + mean.length + 1;
     }
 
     int countSums() {
@@ -89,12 +101,12 @@ public record CrossProductsTask(
 
     /** Reads the last block of the history, and then the chunk's blocks. */
     void readBlocks(ChunkValues chunk, TaskInput input, BlockConsumer consumer) {
-        DesignReader reader = new DesignReader(design.withTableCells(input.chunkInput()));
+        Function<SeriesRows, double[][]> reader = createColumnReader(design.withTableCells(input.chunkInput()));
         ChunkWindows windows = new ChunkWindows(chunk, input.historyRows());
         for (int start = -lagCount; start < chunk.getRowCount(); start += lagCount) {
             Blocking.checkInterrupted();
             int end = Math.min(chunk.getRowCount(), start + lagCount);
-            double[][] columns = computeColumns(reader, windows.readRows(start - order.getDifferencingLag(), end));
+            double[][] columns = reader.apply(windows.readRows(start - order.getDifferencingLag(), end));
             consumer.acceptBlock(columns, end - start - columns[0].length, start >= 0);
         }
     }
@@ -114,16 +126,26 @@ public record CrossProductsTask(
         }
     }
 
-    /** Returns the columns of {@code rows}, without the rows that the differences consume. */
-    double[][] computeColumns(DesignReader reader, SeriesRows rows) {
-        double[][] columns = new double[getColumnCount()][rows.getRowCount()];
-        double[] errors = columns[columns.length - 1];
-        for (int row = 0; row < errors.length; row++) {
-            double[] regressors = reader.readRegressors(rows, row);
-            for (int term = 0; term < regressors.length; term++) {
+    /** Returns a function from rows to their columns, without the rows that the differences consume. {@code fullDesign} has the table's cells. */
+    Function<SeriesRows, double[][]> createColumnReader(Design fullDesign) {
+        DesignReader reader = new DesignReader(fullDesign);
+        ErrorReader errorReader = new ErrorReader(fullDesign, coefficients);
+        return rows -> computeColumns(reader, rows, errorReader.computeErrors(rows));
+    }
+
+    private int countRegressorColumns() {
+        return omitsFourierTerms ? design.getColumnCount() : coefficients.length;
+    }
+
+    private double[][] computeColumns(DesignReader reader, SeriesRows rows, double[] errors) {
+        int regressorCount = countRegressorColumns();
+        double[][] columns = new double[getColumnCount()][];
+        Arrays.setAll(columns, column -> column == columns.length - 1 ? errors : new double[errors.length]);
+        for (int row = 0; row < errors.length && regressorCount > 0; row++) {
+            double[] regressors = omitsFourierTerms ? reader.readColumns(rows, row) : reader.readRegressors(rows, row);
+            for (int term = 0; term < regressorCount; term++) {
                 columns[term][row] = regressors[term];
             }
-            errors[row] = design.computeResponse(rows.values()[row]) - reader.combineRegressors(coefficients);
         }
         if (rows.countFilledRows() > 0) {
             Arrays.stream(columns).forEach(column -> RegressionErrors.drawLines(rows, column));
@@ -131,7 +153,7 @@ public record CrossProductsTask(
         Differencing differencing = Differencing.of(order);
         Arrays.setAll(columns, column -> differencing.apply(columns[column]));
         if (mean.length > 0) {
-            double[] constants = columns[coefficients.length];
+            double[] constants = columns[regressorCount];
             Arrays.fill(constants, 1);
             VectorLoops.addMultiple(columns[columns.length - 1], 0, -mean[0], constants, 0, constants.length);
         }

@@ -5,10 +5,12 @@ import com.google.common.hash.HashCode;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.VectorLoops;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.hipparchus.util.MathArrays;
 
@@ -27,6 +29,9 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
     /** Bounds the sums of a chunk. */
     private static final int MAX_PRODUCT_COUNT = 1 << 20;
 
+    /** Bounds the products that the driver derives for Fourier terms: 32 MiB. */
+    private static final int MAX_DERIVED_PRODUCT_COUNT = 1 << 22;
+
     /** A shorter series is evaluated about as fast on its rows. */
     private static final int MIN_ROWS_PER_LAG = 16;
 
@@ -36,42 +41,71 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
      */
     private static final long MAX_FLOATING_POINT_SUM_COUNT = 1 << 23;
 
+    /** @param isPartial whether it names the result of {@link #sumOtherProducts}, instead of a summary */
     private record CacheKey(
-            HashCode digest, Order order, List<Double> mean, int lagCount, int columnCount, boolean isFixedPoint)
+            HashCode digest,
+            Order order,
+            List<Double> mean,
+            int lagCount,
+            int columnCount,
+            boolean isFixedPoint,
+            boolean isPartial)
             implements StatisticKey {
+
+        static CacheKey create(RegressionSeries series, CrossProductsTask task, CrossProductsTask passTask) {
+            return new CacheKey(
+                    series.computeDigest(task.coefficients()),
+                    task.order(),
+                    Doubles.asList(task.mean()),
+                    task.lagCount(),
+                    task.getColumnCount(),
+                    needsFixedPoint(series, passTask),
+                    task.omitsFourierTerms());
+        }
+
         @Override
         public long estimateBytes() {
             return (long) Double.BYTES * lagCount * (CrossSpectra.countPairs(columnCount) + 2L * columnCount);
         }
     }
 
-    /** Returns whether {@code series} has a summary of {@code lagCount} lags. */
-    static boolean isAvailable(RegressionSeries series, LeastSquares pilot, int lagCount) {
-        CrossProductsTask task = createTask(series.design(), pilot, lagCount);
-        return series.rows().getRowCount() >= (long) MIN_ROWS_PER_LAG * task.historyLength()
-                && task.countSums() <= MAX_PRODUCT_COUNT
-                && series.canSendHistory(task.historyLength());
+    /** Returns the numbers of lags that the summaries of {@code series} can have, ascending. */
+    static List<Integer> listLagCounts(RegressionSeries series, LeastSquares pilot) {
+        return LEVELS.stream()
+                .takeWhile(lagCount -> {
+                    CrossProductsTask task = createTask(series.design(), pilot, lagCount);
+                    return series.rows().getRowCount() >= (long) MIN_ROWS_PER_LAG * task.historyLength()
+                            && series.canSendHistory(task.historyLength())
+                            && task.countSums() <= MAX_DERIVED_PRODUCT_COUNT
+                            && (derivesFourierProducts(series) ? task.withoutFourierColumns() : task).countSums()
+                                    <= MAX_PRODUCT_COUNT;
+                })
+                .toList();
     }
 
-    /** Takes one or two passes, unless the series has the summary already. */
+    /** Takes up to three passes, unless the series has the summary already. */
     static CrossSummary of(RegressionSeries series, LeastSquares pilot, int lagCount) {
         // The summary outlasts the search, so it must not keep the table.
-        CrossProductsTask task = createTask(series.design().withTableCells(new double[0]), pilot, lagCount);
-        boolean isFixedPoint = (long) task.countSums() * series.rows().getChunkCount() > MAX_FLOATING_POINT_SUM_COUNT;
-        CacheKey key = new CacheKey(
-                series.computeDigest(pilot.coefficients()),
-                task.order(),
-                Doubles.asList(task.mean()),
-                lagCount,
-                task.getColumnCount(),
-                isFixedPoint);
+        Design design = series.design().withTableCells(new double[0]);
+        CrossProductsTask task = createTask(design, pilot, lagCount);
+        // Without other regressors, the longest pass costs no more than a shorter one, and it serves all summaries.
+        int passLagCount =
+                design.getColumnCount() == 0 ? listLagCounts(series, pilot).getLast() : lagCount;
+        CrossProductsTask passTask = derivesFourierProducts(series)
+                ? createTask(design, pilot, passLagCount).withoutFourierColumns()
+                : task;
+        CacheKey key = CacheKey.create(series, task, passTask);
         return series.rows().memoize(key, CrossSummary.class, () -> {
-            double[] products = sumProducts(series, task, isFixedPoint);
+            double[] products = passTask.omitsFourierTerms()
+                    ? sumOtherProducts(series, passTask)
+                    : sumProducts(series, task, key.isFixedPoint);
+            Optional<GramMatrix> unlagged =
+                    passTask.omitsFourierTerms() ? Optional.of(pilot.computeMatrix(series)) : Optional.empty();
             return series.rows()
                     .callWithMemory(
                             "a summary of regressors",
-                            task.estimateSize(1, 0).workingBytes() + 2 * key.estimateBytes(),
-                            () -> create(series, task, products));
+                            task.estimateSize(1, 0).workingBytes() + 3 * key.estimateBytes(),
+                            () -> create(series, task, products, unlagged));
         });
     }
 
@@ -88,15 +122,32 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
 
     static CrossProductsTask createTask(Design design, LeastSquares pilot, int lagCount) {
         return new CrossProductsTask(
-                design, pilot.model().order(), pilot.coefficients(), pilot.mean(), lagCount, new double[0]);
+                design, pilot.model().order(), pilot.coefficients(), pilot.mean(), lagCount, false, new double[0]);
     }
 
-    private static CrossSummary create(RegressionSeries series, CrossProductsTask task, double[] products) {
-        DesignReader reader = new DesignReader(series.design());
+    private static boolean derivesFourierProducts(RegressionSeries series) {
+        return series.design().usesPeriodicity() && series.hasConsecutivePositions();
+    }
+
+    private static boolean needsFixedPoint(RegressionSeries series, CrossProductsTask task) {
+        return (long) task.countSums() * series.rows().getChunkCount() > MAX_FLOATING_POINT_SUM_COUNT;
+    }
+
+    private static double[] sumOtherProducts(RegressionSeries series, CrossProductsTask task) {
+        CacheKey key = CacheKey.create(series, task, task);
+        return series.rows().memoize(key, double[].class, () -> sumProducts(series, task, key.isFixedPoint));
+    }
+
+    /** @param unlagged the products at lag 0, if {@code passProducts} omit the Fourier terms */
+    private static CrossSummary create(
+            RegressionSeries series, CrossProductsTask task, double[] passProducts, Optional<GramMatrix> unlagged) {
+        Function<SeriesRows, double[][]> reader = task.createColumnReader(series.design());
         int length = task.historyLength();
-        double[][] head = task.computeColumns(reader, series.rows().readRows(0, length));
-        double[][] tail =
-                task.computeColumns(reader, series.rows().readRows(series.rows().getRowCount() - length, length));
+        double[][] head = reader.apply(series.rows().readRows(0, length));
+        double[][] tail = reader.apply(series.rows().readRows(series.rows().getRowCount() - length, length));
+        double[] products = unlagged.map(matrix ->
+                        new FourierProducts(series.design(), head, tail, matrix).completeProducts(passProducts))
+                .orElse(passProducts);
         CrossSpectra spectra = new CrossSpectra(head.length, task.lagCount());
         spectra.addBlock(head, 0, true);
         spectra.addBlock(tail, 0, true);

@@ -5,6 +5,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Transform;
 import io.arimadb.model.readings.TimeGrid;
 import java.time.ZoneId;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param grid its intervals are the unit of the Fourier periods
  * @param zone the clock of the Fourier terms
  * @param level is subtracted from the transformed values
+ * @param usesPeriodicity whether sums with Fourier terms are grouped by phase, which changes their bits; from estimator version 3
  */
 public record Design(
         Transform transform,
@@ -23,9 +25,13 @@ public record Design(
         FourierTerms fourier,
         TimeGrid grid,
         ZoneId zone,
-        double level) {
+        double level,
+        boolean usesPeriodicity) {
     public static final int TIME_COLUMN = 1;
     public static final int FIRST_STORED_COLUMN = 2;
+
+    /** Besides one for each regressor: a count, the sums of the constant and of the errors, the combined terms, and an array's header and reference. */
+    private static final int VALUES_PER_PHASE = 8;
 
     /** {@code table} has the columns of {@code spec}, or is null if the series has them. */
     public static Design of(RegressionSpec spec, @Nullable RegressorTable table, TimeGrid grid, ZoneId zone) {
@@ -35,7 +41,14 @@ public record Design(
                     "the periods of fourier count intervals, but the times have no regular interval; set time_interval");
         }
         return new Design(
-                spec.transform(), table == null ? spec.columnNames().size() : 0, table, spec.fourier(), grid, zone, 0);
+                spec.transform(),
+                table == null ? spec.columnNames().size() : 0,
+                table,
+                spec.fourier(),
+                grid,
+                zone,
+                0,
+                false);
     }
 
     /** Returns {@code key} as a value of the time column. */
@@ -59,6 +72,21 @@ public record Design(
         return getColumnCount() + fourier.listTerms().size();
     }
 
+    boolean hasFourierTerms() {
+        return !fourier.seasons().isEmpty();
+    }
+
+    /** Returns the number of phases by which sums with Fourier terms are grouped, or 0. */
+    int countPhases() {
+        return usesPeriodicity ? fourier.findCycleLength() : 0;
+    }
+
+    /** Returns the indexes of the columns that are not Fourier terms, among {@code columnCount} that start with the regressors. */
+    int[] listOtherIndexes(int columnCount) {
+        return IntStream.concat(IntStream.range(0, getColumnCount()), IntStream.range(countTerms(), columnCount))
+                .toArray();
+    }
+
     int getSeriesColumnCount() {
         return FIRST_STORED_COLUMN + storedColumnCount;
     }
@@ -68,11 +96,11 @@ public record Design(
     }
 
     Design withLevel(double value) {
-        return new Design(transform, storedColumnCount, table, fourier, grid, zone, value);
+        return new Design(transform, storedColumnCount, table, fourier, grid, zone, value, usesPeriodicity);
     }
 
     Design withTable(RegressorTable value) {
-        return new Design(transform, storedColumnCount, value, fourier, grid, zone, level);
+        return new Design(transform, storedColumnCount, value, fourier, grid, zone, level, usesPeriodicity);
     }
 
     /** Returns this design with other rows in its table, if it has one. */
@@ -81,12 +109,24 @@ public record Design(
     }
 
     Design withoutColumns() {
-        return new Design(transform, 0, null, fourier, grid, zone, level);
+        return new Design(transform, 0, null, fourier, grid, zone, level, usesPeriodicity);
     }
 
-    /** Returns a bound on the heap that a {@link DesignReader} takes, with the table. */
+    Design withoutFourierTerms() {
+        return new Design(transform, storedColumnCount, table, FourierTerms.NONE, grid, zone, level, false);
+    }
+
+    Design withPeriodicity() {
+        return new Design(transform, storedColumnCount, table, fourier, grid, zone, level, hasFourierTerms());
+    }
+
+    /** Returns a bound on the heap that two {@link DesignReader}s take, with the table and the values by phase. */
     long estimateBytes() {
         long tableLength = table == null ? 0 : table.cells().length;
-        return Double.BYTES * (tableLength + 2L * fourier.seasons().size() * FourierValues.MAX_CACHED_VALUE_COUNT);
+        long phaseValueCount = (long) fourier.findCycleLength() * (countTerms() + VALUES_PER_PHASE);
+        return Double.BYTES
+                * (tableLength
+                        + phaseValueCount
+                        + 4L * fourier.seasons().size() * FourierValues.MAX_CACHED_VALUE_COUNT);
     }
 }

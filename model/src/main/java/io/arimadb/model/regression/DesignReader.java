@@ -1,9 +1,8 @@
 package io.arimadb.model.regression;
 
-import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.series.SeriesRows;
-import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Computes the regressors of a {@link Design}, fastest for ascending times. Not thread-safe. */
@@ -11,19 +10,17 @@ final class DesignReader {
     /** The rows that are read from a chunk at once. */
     static final int TILE_ROW_COUNT = 2048;
 
-    private static final long MICROS_PER_SECOND = 1_000_000;
-
     private final Design design;
     private final FourierValues[] seasons;
     private final double[] regressors;
-    private final boolean needsOffset;
+    private final FourierClock clock;
+    private final int cycleLength;
     private int tableRow = -1;
 
-    /** The zone's offset, in intervals, from {@link #offsetStartKey} up to {@link #offsetEndKey}. */
-    private long offset;
+    /** The position and the result of the last {@link #findPhase}. */
+    private long phasePosition;
 
-    private long offsetStartKey;
-    private long offsetEndKey;
+    private int phase;
 
     DesignReader(Design design) {
         this.design = design;
@@ -37,54 +34,74 @@ final class DesignReader {
         }
         seasons = runs.stream().map(FourierValues::new).toArray(FourierValues[]::new);
         regressors = new double[design.getColumnCount() + terms.size()];
-        // The indexes of other grids follow the local clock already.
-        needsOffset = design.grid().isEquallySpaced();
+        clock = new FourierClock(design);
+        cycleLength = design.fourier().findCycleLength();
+    }
+
+    /** See {@link FourierTerms#findCycleLength}. */
+    int getCycleLength() {
+        return cycleLength;
     }
 
     /** Returns the regressors of a row of a regression series. The array is valid until the next call. */
     double[] readRegressors(SeriesRows rows, int row) {
+        readColumns(rows, row);
+        if (seasons.length > 0) {
+            readFourierTerms(clock.computePosition((long) rows.columns().get(Design.TIME_COLUMN)[row]));
+        }
+        return regressors;
+    }
+
+    /** As {@link #readRegressors}, but the Fourier terms in the array are not valid. */
+    double[] readColumns(SeriesRows rows, int row) {
         for (int column = 0; column < design.storedColumnCount(); column++) {
             regressors[column] = rows.columns().get(Design.FIRST_STORED_COLUMN + column)[row];
         }
-        double time = rows.columns().get(Design.TIME_COLUMN)[row];
         RegressorTable table = design.table();
         if (table != null) {
+            double time = rows.columns().get(Design.TIME_COLUMN)[row];
             tableRow = table.findRow(time, tableRow);
             table.copyValues(tableRow, time, regressors);
         }
-        long position = seasons.length == 0 ? 0 : computePosition((long) time);
+        return regressors;
+    }
+
+    /** Returns the position of {@code time} modulo {@link #getCycleLength}, which must be positive. */
+    int findPhase(double time) {
+        long position = clock.computePosition((long) time);
+        phase = position == phasePosition + 1 && phase + 1 < cycleLength
+                ? phase + 1
+                : Math.floorMod(position, cycleLength);
+        phasePosition = position;
+        return phase;
+    }
+
+    double[] copyFourierTerms(long position) {
+        readFourierTerms(position);
+        return Arrays.copyOfRange(regressors, design.getColumnCount(), regressors.length);
+    }
+
+    /** Returns the sum of the Fourier terms at {@code position} times the last {@code coefficients}. */
+    double combineFourierTerms(double[] coefficients, long position) {
+        readFourierTerms(position);
+        return combineRegressors(coefficients, design.getColumnCount(), regressors.length);
+    }
+
+    /** Returns the sum of {@code coefficients} times the regressors that were read last, for the indexes from {@code start} up to {@code end}. */
+    double combineRegressors(double[] coefficients, int start, int end) {
+        double sum = 0;
+        for (int i = start; i < end; i++) {
+            sum += coefficients[i] * regressors[i];
+        }
+        return sum;
+    }
+
+    private void readFourierTerms(long position) {
         int index = design.getColumnCount();
         for (FourierValues season : seasons) {
             double[] values = season.getValues(position);
             System.arraycopy(values, 0, regressors, index, values.length);
             index += values.length;
         }
-        return regressors;
-    }
-
-    /** Returns the sum of {@code coefficients} times the regressors of the last {@link #readRegressors}. */
-    double combineRegressors(double[] coefficients) {
-        double sum = 0;
-        for (int i = 0; i < coefficients.length; i++) {
-            sum += coefficients[i] * regressors[i];
-        }
-        return sum;
-    }
-
-    /** Returns the intervals since the start of 1970 on the local clock. */
-    private long computePosition(long key) {
-        TimeGrid grid = design.grid();
-        long index = grid.getIndex(key);
-        if (!needsOffset) {
-            return index;
-        }
-        long gridKey = grid.getKey(index);
-        if (gridKey < offsetStartKey || gridKey >= offsetEndKey) {
-            ZoneOffsetTransition next = design.zone().getRules().nextTransition(TimeGrid.toInstant(gridKey));
-            offset = Math.floorDiv(TimeGrid.toLocalKey(gridKey, design.zone()), grid.step()) - index;
-            offsetStartKey = gridKey;
-            offsetEndKey = next == null ? Long.MAX_VALUE : next.toEpochSecond() * MICROS_PER_SECOND;
-        }
-        return index + offset;
     }
 }

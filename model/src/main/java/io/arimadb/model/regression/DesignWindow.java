@@ -18,23 +18,58 @@ final class DesignWindow {
     private final @Nullable RegressorTable table;
     private final VectorLoops loops = new VectorLoops();
 
-    /** The columns of the series, and then the Fourier terms. The values are the response. */
+    /** The columns of the series, and then the Fourier terms unless they have {@link #phases}. The values are the response. */
     private final double[][] columns;
 
     private final int[] tableRows;
+    /** Empty unless {@link Design#countPhases} is positive. */
+    private final int[] phases;
 
     /**
      * One coefficient vector, and half of the derivatives by it so far.
      *
-     * @param coefficients end with those of the regressors that are not in a table, which have the {@code sums}
+     * @param coefficients those of the regressors that are columns of a window, which have the {@code columnSums}
      * @param tableValues the combined columns of each row of the table, which has an element of {@code tableSums}
+     * @param phaseValues the combined Fourier terms at each phase, which has an element of {@code phaseSums}
      */
-    record Terms(double[] coefficients, double[] sums, double[] tableValues, double[] tableSums) {
+    record Terms(
+            DesignReader reader,
+            double[] coefficients,
+            double[] columnSums,
+            double[] tableValues,
+            double[] tableSums,
+            double[] phaseValues,
+            double[] phaseSums) {
+
         /** {@code tableCells} are those of the rows of the table of {@code errors} that a chunk needs. */
         static Terms create(RegressionErrors errors, double[] tableCells) {
+            Design design = errors.design();
+            DesignReader reader = new DesignReader(design);
             double[] tableValues = new RegressorTable(1, tableCells).copyColumn(0);
+            double[] phaseValues = new double[design.countPhases()];
+            Arrays.setAll(phaseValues, phase -> reader.combineFourierTerms(errors.coefficients(), phase));
+            double[] coefficients = Arrays.copyOfRange(
+                    errors.coefficients(),
+                    design.table() == null ? 0 : 1,
+                    phaseValues.length > 0 ? design.getColumnCount() : errors.coefficients().length);
             return new Terms(
-                    errors.coefficients(), new double[countSums(errors)], tableValues, new double[tableValues.length]);
+                    reader,
+                    coefficients,
+                    new double[countSums(errors)],
+                    tableValues,
+                    new double[tableValues.length],
+                    phaseValues,
+                    new double[phaseValues.length]);
+        }
+
+        /** Returns half of the derivative by the coefficient of each regressor that is not in a table. */
+        double[] computeSums() {
+            double[] sums = columnSums.clone();
+            for (int phase = 0; phase < phaseSums.length; phase++) {
+                double[] terms = reader.copyFourierTerms(phase);
+                addMultiple(sums, coefficients.length, phaseSums[phase], terms, 0, terms.length);
+            }
+            return sums;
         }
 
         static int countSums(RegressionErrors errors) {
@@ -47,15 +82,16 @@ final class DesignWindow {
         this.design = design;
         table = design.table() == null ? null : new RegressorTable(1, tableCells);
         fourierReader = new DesignReader(design.withoutColumns());
-        columns = new double
-                [design.getSeriesColumnCount() + design.fourier().listTerms().size()][maxElementCount];
+        phases = new int[design.countPhases() > 0 ? maxElementCount : 0];
+        int termCount = phases.length > 0 ? 0 : design.fourier().listTerms().size();
+        columns = new double[design.getSeriesColumnCount() + termCount][maxElementCount];
         tableRows = new int[maxElementCount];
     }
 
     /** Loads the steps of {@link ChunkWindows#readLanes}. */
     void loadLanes(ChunkWindows windows, int startStep, int endStep) {
         for (int column = 0; column < design.getSeriesColumnCount(); column++) {
-            if (column != Design.TIME_COLUMN || table != null || hasFourierTerms()) {
+            if (column != Design.TIME_COLUMN || table != null || design.hasFourierTerms()) {
                 windows.readLanes(column, startStep, endStep, columns[column]);
             }
         }
@@ -73,10 +109,13 @@ final class DesignWindow {
     void computeErrors(Terms terms, int first, int count, double[] target, int targetIndex) {
         System.arraycopy(columns[0], first, target, targetIndex, count);
         if (table != null) {
-            subtractTableValues(terms.tableValues, first, count, target, targetIndex);
+            subtractGathered(terms.tableValues, tableRows, first, count, target, targetIndex);
+        }
+        if (phases.length > 0) {
+            subtractGathered(terms.phaseValues, phases, first, count, target, targetIndex);
         }
         for (int column = Design.FIRST_STORED_COLUMN; column < columns.length; column++) {
-            double coefficient = terms.coefficients[terms.coefficients.length - columns.length + column];
+            double coefficient = terms.coefficients[column - Design.FIRST_STORED_COLUMN];
             addMultiple(target, targetIndex, -coefficient, columns[column], first, count);
         }
     }
@@ -87,19 +126,18 @@ final class DesignWindow {
         int[] indexes = new int[regressors.length];
         Arrays.fill(indexes, first);
         addMultiple(
-                terms.sums,
+                terms.columnSums,
                 0,
                 -1,
                 loops.computeDots(derivatives, derivativeIndex, regressors, indexes, count),
                 0,
                 indexes.length);
         if (table != null) {
-            subtractByTableRow(terms.tableSums, first, count, derivatives, derivativeIndex);
+            subtractScattered(terms.tableSums, tableRows, first, count, derivatives, derivativeIndex);
         }
-    }
-
-    private boolean hasFourierTerms() {
-        return columns.length > design.getSeriesColumnCount();
+        if (phases.length > 0) {
+            subtractScattered(terms.phaseSums, phases, first, count, derivatives, derivativeIndex);
+        }
     }
 
     private void completeColumns(int width, int elementCount) {
@@ -111,7 +149,9 @@ final class DesignWindow {
             if (table != null) {
                 findTableRows(table, lane, width, elementCount);
             }
-            if (hasFourierTerms()) {
+            if (phases.length > 0) {
+                findPhases(lane, width, elementCount);
+            } else if (design.hasFourierTerms()) {
                 computeFourierTerms(lane, width, elementCount);
             }
         }
@@ -129,6 +169,13 @@ final class DesignWindow {
         }
     }
 
+    private void findPhases(int lane, int width, int elementCount) {
+        double[] times = columns[Design.TIME_COLUMN];
+        for (int i = lane; i < elementCount; i += width) {
+            phases[i] = fourierReader.findPhase(times[i]);
+        }
+    }
+
     private void computeFourierTerms(int lane, int width, int elementCount) {
         SeriesRows rows = new SeriesRows(List.of(columns[0], columns[Design.TIME_COLUMN]), new byte[0]);
         for (int i = lane; i < elementCount; i += width) {
@@ -139,16 +186,17 @@ final class DesignWindow {
         }
     }
 
-    private void subtractTableValues(double[] tableValues, int first, int count, double[] target, int targetIndex) {
+    private static void subtractGathered(
+            double[] values, int[] indexes, int first, int count, double[] target, int targetIndex) {
         for (int i = 0; i < count; i++) {
-            target[targetIndex + i] -= tableValues[tableRows[first + i]];
+            target[targetIndex + i] -= values[indexes[first + i]];
         }
     }
 
-    private void subtractByTableRow(
-            double[] tableSums, int first, int count, double[] derivatives, int derivativeIndex) {
+    private static void subtractScattered(
+            double[] sums, int[] indexes, int first, int count, double[] derivatives, int derivativeIndex) {
         for (int i = 0; i < count; i++) {
-            tableSums[tableRows[first + i]] -= derivatives[derivativeIndex + i];
+            sums[indexes[first + i]] -= derivatives[derivativeIndex + i];
         }
     }
 }

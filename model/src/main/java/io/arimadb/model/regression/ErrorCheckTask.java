@@ -7,7 +7,6 @@ import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Outputs, for each chunk of a regression series: its first row whose error is not finite, or -1; its first time; and its last time. */
 public record ErrorCheckTask(RegressionErrors errors) implements ChunkTask {
@@ -32,13 +31,18 @@ public record ErrorCheckTask(RegressionErrors errors) implements ChunkTask {
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         double[] values = errors.computeErrors(SeriesRows.EMPTY, chunk).values();
-        int invalidRow = IntStream.range(0, values.length)
-                .filter(row -> !Double.isFinite(values[row]))
-                .findFirst()
-                .orElse(-1);
         return new TaskResult(new double[0], List.of(new double[] {
-            invalidRow, readTime(chunk, 0), readTime(chunk, values.length - 1)
+            findInvalidRow(values), readTime(chunk, 0), readTime(chunk, values.length - 1)
         }));
+    }
+
+    private static int findInvalidRow(double[] errors) {
+        for (int row = 0; row < errors.length; row++) {
+            if (!Double.isFinite(errors[row])) {
+                return row;
+            }
+        }
+        return -1;
     }
 
     private static double readTime(ChunkValues chunk, int row) {

@@ -78,9 +78,9 @@ public final class ErrorSeries implements DerivedSeries {
     public SeriesRows readRows(long firstRowIndex, int count) {
         long startIndex = Math.max(0, firstRowIndex - errors.getContextLength());
         long endIndex = Math.min(getRowCount(), firstRowIndex + count + errors.getContextLength());
-        DesignReader reader = new DesignReader(errors.design());
+        ErrorReader reader = errors.createReader();
         List<SeriesRows> parts = new ArrayList<>();
-        source.readBlocks(startIndex, endIndex, rows -> parts.add(errors.computeErrors(reader, rows)));
+        source.readBlocks(startIndex, endIndex, rows -> parts.add(RegressionErrors.computeErrors(reader, rows)));
         SeriesRows rows = SeriesRows.concat(parts);
         errors.fillGaps(rows);
         int firstRow = (int) (firstRowIndex - startIndex);

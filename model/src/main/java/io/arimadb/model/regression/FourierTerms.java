@@ -2,6 +2,7 @@ package io.arimadb.model.regression;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
@@ -89,6 +90,23 @@ public record FourierTerms(List<Season> seasons) {
             }
         }
         return terms;
+    }
+
+    /** Returns the number of intervals after which all terms repeat, or 0 if there is no such <em>cycle</em> whose terms can be cached. */
+    int findCycleLength() {
+        long maxLength =
+                FourierValues.MAX_CACHED_VALUE_COUNT / Math.max(1, listTerms().size());
+        long length = seasons.isEmpty() ? 0 : 1;
+        for (Season season : seasons) {
+            if (season.period != Math.rint(season.period) || season.period > maxLength) {
+                return 0;
+            }
+            length *= (long) season.period / LongMath.gcd(length, (long) season.period);
+            if (length > maxLength) {
+                return 0;
+            }
+        }
+        return (int) length;
     }
 
     @Override

@@ -71,7 +71,7 @@ public record GapGradientTask(RegressionErrors errors, FilterTask filter, int ma
                 .map(missing ->
                         computeSums(new ChunkWindows(chunk, history), input, terms, listGaps(missing.rows(), history)))
                 .orElseGet(filter::packFailure);
-        return new TaskResult(Doubles.concat(sums, terms.sums()), List.of(terms.tableSums()));
+        return new TaskResult(Doubles.concat(sums, terms.computeSums()), List.of(terms.tableSums()));
     }
 
     private double[] computeSums(ChunkWindows windows, TaskInput input, Terms terms, List<Gap> gaps) {

@@ -19,7 +19,7 @@ import java.util.List;
  * on the other tasks.
  */
 final class GradientSweep {
-    /** Those of a window, the times and the table's rows. */
+    /** Those of a window, the times, the table's rows and the phases. */
     static final int BUFFER_COUNT = 6;
 
     private final ChunkWindows windows;
@@ -89,7 +89,7 @@ final class GradientSweep {
         }
         return evaluations.stream()
                 .map(evaluation -> new TaskResult(
-                        Doubles.concat(evaluation.sums, evaluation.terms.sums()),
+                        Doubles.concat(evaluation.sums, evaluation.terms.computeSums()),
                         List.of(evaluation.terms.tableSums())))
                 .toList();
     }

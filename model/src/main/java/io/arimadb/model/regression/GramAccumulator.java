@@ -1,44 +1,40 @@
 package io.arimadb.model.regression;
 
+import com.google.common.base.Suppliers;
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.Blocking;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.ColumnFilter;
 import io.arimadb.model.likelihood.LikelihoodSpec;
-import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.SeriesRows;
-import java.util.Arrays;
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorSpecies;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Adds up the sums of a {@link GramTask} over consecutive rows. No sum is split over vector lanes, so the bits do not depend on their count. */
+/** Adds up the sums of a {@link GramTask} over consecutive rows. Not thread-safe. */
 final class GramAccumulator {
-    /** The rows that share one update of the products. */
-    private static final int BATCH_LENGTH = 32;
 
-    private static final int TILE_HEIGHT = 4;
-    private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
+    /** A filter with a longer response is never treated as steady. */
+    private static final int MAX_RESPONSE_LENGTH = 1 << 16;
 
-    private final GramTask task;
+    private final Design design;
     private final DesignReader reader;
+    private final ErrorReader errorReader;
     private final ColumnFilter filter;
     private final double[] columns;
-
-    /** The length of a row of {@link #batch} and of {@link #products}, in whole vectors. */
-    private final int stride;
-
-    private final double[] batch;
-
-    /** Only the lower triangle is complete. */
-    private final double[] products;
-
+    private final ColumnProducts products;
     private final double[] rawSquares;
-    private int batchLength;
+    private final int phaseCount;
+    /** The readings at consecutive phases that precede a steady run. It includes a cycle, which is the most that ending the run costs. */
+    private final Supplier<Integer> minRunLength;
+
+    private @Nullable SteadyGram steadyGram;
+    private long runLength;
+    private int nextPhase;
 
     /** @param design that of {@code task}, with the rows of its table */
     GramAccumulator(GramTask task, Design design, boolean startsSeries) {
-        this.task = task;
         int columnCount = task.getColumnCount();
         Order order = task.spec().order();
         double[] means = new double[columnCount];
@@ -48,76 +44,78 @@ final class GramAccumulator {
             // A column of zeros, less this mean, has the differences 1.
             means[columnCount - 2] = -1;
         }
+        this.design = design;
         reader = new DesignReader(design);
+        errorReader = new ErrorReader(design, task.coefficients());
+        phaseCount = design.countPhases();
+        minRunLength = Suppliers.memoize(() -> IntMath.saturatedAdd(
+                phaseCount + order.getDifferencingLag(),
+                new AdjointFilter(order, task.armaCoefficients())
+                        .findResponseLength(MAX_RESPONSE_LENGTH)
+                        .orElse(Integer.MAX_VALUE)));
         filter = new ColumnFilter(
                 startsSeries ? task.spec() : new LikelihoodSpec(order, false), task.armaCoefficients(), means);
         columns = new double[columnCount];
-        stride = Math.ceilDiv(columnCount, ChunkValues.LANE_COUNT) * ChunkValues.LANE_COUNT;
-        batch = new double[BATCH_LENGTH * stride];
-        products = new double[stride * stride];
+        products = new ColumnProducts(columnCount);
         rawSquares = new double[columnCount];
     }
 
     /** @param isCounted false if {@code rows} only start the filter */
     void consumeRows(SeriesRows rows, boolean isCounted) {
         Blocking.checkInterrupted();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            if (!rows.isReading(row)) {
+        double[] errors = errorReader.computeErrors(rows);
+        for (int row = 0; row < errors.length; row++) {
+            if (steadyGram != null && steadyGram.isInRun()) {
+                row = steadyGram.consumeRows(rows, row, errors, design.getColumnCount(), isCounted);
+                if (row == errors.length) {
+                    return;
+                }
+                steadyGram.endRun();
+                runLength = 0;
+            }
+            if (rows.isReading(row)) {
+                consumeReading(reader.readRegressors(rows, row), errors[row], isCounted);
+                if (phaseCount > 0) {
+                    extendRun(reader.findPhase(rows.columns().get(Design.TIME_COLUMN)[row]));
+                }
+            } else {
                 filter.skipRow(rows.getCode(row));
-                continue;
-            }
-
-            int termCount = task.coefficients().length;
-            System.arraycopy(reader.readRegressors(rows, row), 0, columns, 0, termCount);
-            columns[termCount] = 0;
-            columns[columns.length - 1] =
-                    task.design().computeResponse(rows.values()[row]) - reader.combineRegressors(task.coefficients());
-            for (int column = 0; column < (isCounted ? columns.length : 0); column++) {
-                rawSquares[column] += columns[column] * columns[column];
-            }
-            if (filter.consumeReading(columns) && isCounted) {
-                System.arraycopy(columns, 0, batch, batchLength++ * stride, columns.length);
-            }
-            if (batchLength == BATCH_LENGTH) {
-                addBatch();
+                runLength = 0;
             }
         }
     }
 
     /** Returns the sums in the layout of {@link GramMatrix#fromSums}. */
     double[] getSums() {
-        addBatch();
-        double[][] triangle = new double[columns.length][];
-        Arrays.setAll(triangle, i -> Arrays.copyOfRange(products, i * stride, i * stride + i + 1));
-        return Doubles.concat(Doubles.concat(triangle), rawSquares);
+        double[][] triangle = products.getTriangle();
+        double[] squares = rawSquares.clone();
+        if (steadyGram != null) {
+            steadyGram.addSums(triangle, squares);
+        }
+        return Doubles.concat(Doubles.concat(triangle), squares);
     }
 
-    private void addBatch() {
-        for (int i = 0; i < columns.length; i += TILE_HEIGHT) {
-            for (int j = 0; j < i + TILE_HEIGHT; j += SPECIES.length()) {
-                addTile(i, j);
+    private void consumeReading(double[] regressors, double error, boolean isCounted) {
+        System.arraycopy(regressors, 0, columns, 0, regressors.length);
+        columns[regressors.length] = 0;
+        columns[columns.length - 1] = error;
+        for (int column = 0; column < (isCounted ? columns.length : 0); column++) {
+            rawSquares[column] += columns[column] * columns[column];
+        }
+        if (filter.consumeReading(columns) && isCounted) {
+            products.addRow(columns);
+        }
+    }
+
+    /** Counts a reading at {@code phase}, and starts a steady run after it if the filter allows. */
+    private void extendRun(int phase) {
+        runLength = phase == nextPhase ? runLength + 1 : 1;
+        nextPhase = phase + 1 < phaseCount ? phase + 1 : 0;
+        if (runLength > phaseCount && filter.hasConstantGains() && runLength >= minRunLength.get()) {
+            if (steadyGram == null) {
+                steadyGram = new SteadyGram(design, reader, filter, columns.length, nextPhase);
             }
+            steadyGram.startRun(nextPhase);
         }
-        batchLength = 0;
-    }
-
-    /** Updates a vector in each of {@link #TILE_HEIGHT} rows of the products. */
-    private void addTile(int i, int j) {
-        DoubleVector sum0 = DoubleVector.zero(SPECIES);
-        DoubleVector sum1 = sum0;
-        DoubleVector sum2 = sum0;
-        DoubleVector sum3 = sum0;
-        for (int start = 0, end = batchLength * stride; start < end; start += stride) {
-            DoubleVector values = DoubleVector.fromArray(SPECIES, batch, start + j);
-            sum0 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i]), sum0);
-            sum1 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i + 1]), sum1);
-            sum2 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i + 2]), sum2);
-            sum3 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i + 3]), sum3);
-        }
-        int index = i * stride + j;
-        sum0.add(DoubleVector.fromArray(SPECIES, products, index)).intoArray(products, index);
-        sum1.add(DoubleVector.fromArray(SPECIES, products, index + stride)).intoArray(products, index + stride);
-        sum2.add(DoubleVector.fromArray(SPECIES, products, index + 2 * stride)).intoArray(products, index + 2 * stride);
-        sum3.add(DoubleVector.fromArray(SPECIES, products, index + 3 * stride)).intoArray(products, index + 3 * stride);
     }
 }

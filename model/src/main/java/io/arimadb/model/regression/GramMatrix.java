@@ -54,6 +54,10 @@ final class GramMatrix {
         return new GramMatrix(products, Arrays.copyOfRange(sums, sums.length - columnCount, sums.length));
     }
 
+    double getProduct(int first, int second) {
+        return products[Math.max(first, second)][Math.min(first, second)];
+    }
+
     boolean hasFullRank() {
         return independentCount == getRegressorCount();
     }

@@ -66,7 +66,8 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
                 model, new double[series.design().countTerms()], new double[model.getCoefficientCount()]);
     }
 
-    private GramMatrix computeMatrix(RegressionSeries series) {
+    /** Returns the products of the differenced regressors, the constant if there is a mean, and the errors. */
+    GramMatrix computeMatrix(RegressionSeries series) {
         return series.rows()
                 .memoize(
                         new CacheKey(

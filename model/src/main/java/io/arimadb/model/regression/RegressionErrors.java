@@ -45,7 +45,7 @@ public record RegressionErrors(
 
     /** Returns the errors of {@code history} and of {@code chunk}, with 0 in the rows without a reading. */
     SeriesRows computeErrors(SeriesRows history, ChunkValues chunk) {
-        DesignReader reader = new DesignReader(design);
+        ErrorReader reader = createReader();
         List<SeriesRows> parts = new ArrayList<>(List.of(computeErrors(reader, history)));
         for (int start = 0; start < chunk.getRowCount(); start += DesignReader.TILE_ROW_COUNT) {
             parts.add(computeErrors(
@@ -54,13 +54,16 @@ public record RegressionErrors(
         return SeriesRows.concat(parts);
     }
 
+    ErrorReader createReader() {
+        return new ErrorReader(design, coefficients);
+    }
+
     /** Returns the errors of {@code rows}, with 0 in those without a reading. */
-    SeriesRows computeErrors(DesignReader reader, SeriesRows rows) {
-        double[] errors = new double[rows.getRowCount()];
-        for (int row = 0; row < errors.length; row++) {
-            if (rows.isReading(row)) {
-                reader.readRegressors(rows, row);
-                errors[row] = design.computeResponse(rows.values()[row]) - reader.combineRegressors(coefficients);
+    static SeriesRows computeErrors(ErrorReader reader, SeriesRows rows) {
+        double[] errors = reader.computeErrors(rows);
+        for (int row = 0; row < rows.mask().length; row++) {
+            if (!rows.isReading(row)) {
+                errors[row] = 0;
             }
         }
         return SeriesRows.of(errors, rows.mask());
@@ -105,6 +108,7 @@ public record RegressionErrors(
                                 design.grid(),
                                 design.zone(),
                                 design.level(),
+                                design.usesPeriodicity(),
                                 gapRule)
                         .toString());
         Arrays.stream(coefficients).forEach(hasher::putDouble);

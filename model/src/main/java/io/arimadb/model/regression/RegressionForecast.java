@@ -37,7 +37,7 @@ public final class RegressionForecast {
                     listener.accept(keys[row], column);
                 }
             }
-            effects[row] = reader.combineRegressors(coefficients);
+            effects[row] = reader.combineRegressors(coefficients, 0, coefficients.length);
         }
         return effects;
     }

@@ -3,6 +3,7 @@ package io.arimadb.model.regression;
 import com.google.common.hash.HashCode;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.plan.SeriesPlan;
@@ -55,6 +56,13 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
         return new RegressionSeries(rows, spec, design.withLevel(level), columns);
     }
 
+    /** Returns this series with the arithmetic of {@code version}. */
+    public RegressionSeries withVersion(EstimatorVersion version) {
+        return version.isAtLeast(EstimatorVersion.THIRD)
+                ? new RegressionSeries(rows, spec, design.withPeriodicity(), columns)
+                : this;
+    }
+
     /** Returns the errors at the regressors' {@code coefficients}, with their gaps filled for {@code order}. */
     public ErrorSeries getErrors(double[] coefficients, Order order) {
         return new ErrorSeries(this, createErrors(coefficients, order), false);
@@ -88,12 +96,23 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
             return List.of();
         }
         // Zero times a value that is not finite is NaN.
-        RegressionErrors errors = RegressionErrors.create(design.withLevel(0), new double[design.countTerms()], null);
+        RegressionErrors errors = RegressionErrors.create(
+                design.withLevel(0).withoutFourierTerms(), new double[design.getColumnCount()], null);
         return rows.memoize(
                         new CheckKey(errors.computeDigest(), rows.getChunkCount()),
                         TaskResult.class,
                         () -> rows.runTask(new ErrorCheckTask(errors), List.of()))
                 .chunkOutputs();
+    }
+
+    /** Returns whether each Fourier term is one sinusoid on all rows: they skip no grid time, and the clock does not change. */
+    boolean hasConsecutivePositions() {
+        List<double[]> chunks = describeChunks();
+        return new FourierClock(design)
+                .isConsecutive(
+                        (long) chunks.getFirst()[ErrorCheckTask.FIRST_TIME],
+                        (long) chunks.getLast()[ErrorCheckTask.LAST_TIME],
+                        rows.getRowCount());
     }
 
     /** Returns, for each chunk, the cells of {@code table} for it and for the chunks of its history; nothing without a table. */

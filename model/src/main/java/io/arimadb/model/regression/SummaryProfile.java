@@ -7,6 +7,7 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.optimizer.LikelihoodIteration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -31,6 +32,7 @@ public final class SummaryProfile {
     private final LeastSquares pilot;
 
     private final Map<Integer, Memo<CrossSummary>> summariesByLagCount = new ConcurrentHashMap<>();
+    private final Memo<List<Integer>> lagCounts = new Memo<>();
 
     /** The best coefficients of the regressors, as changes from those of the pilot, and the gradient by the ARIMA coefficients there. */
     record Minimum(double[] changes, double sumOfSquares, double[] gradient) {}
@@ -66,10 +68,7 @@ public final class SummaryProfile {
     private Optional<Point> findUntruncatedPoint(
             RegressionSeries reference, Order order, double[] armaCoefficients, double maxCancellation) {
         AdjointFilter filter = new AdjointFilter(order, armaCoefficients);
-        for (int lagCount : CrossSummary.LEVELS) {
-            if (!CrossSummary.isAvailable(reference, pilot, lagCount)) {
-                break;
-            }
+        for (int lagCount : listLagCounts(reference)) {
             OptionalInt length = filter.findResponseLength(lagCount);
             if (length.isPresent()) {
                 return createPoint(reference, order, armaCoefficients, length.getAsInt(), lagCount, maxCancellation);
@@ -81,8 +80,7 @@ public final class SummaryProfile {
     /** As {@link #findPoint}, but also for the filled rows of a series with gaps, and for a filter that has nearly ended within the longest summary. */
     Optional<Point> findApproximatePoint(RegressionSeries reference, Order order, double[] armaCoefficients) {
         return findUntruncatedPoint(reference, order, armaCoefficients, MAX_APPROXIMATE_CANCELLATION)
-                .or(() -> CrossSummary.LEVELS.reverse().stream()
-                        .filter(lagCount -> CrossSummary.isAvailable(reference, pilot, lagCount))
+                .or(() -> listLagCounts(reference).reversed().stream()
                         .findFirst()
                         .filter(lagCount -> new AdjointFilter(order, armaCoefficients)
                                 .findResponseLength(lagCount, MAX_TRUNCATED_WEIGHT)
@@ -123,6 +121,10 @@ public final class SummaryProfile {
                 MathArrays.ebeAdd(
                         DoubleDoubles.getHighParts(sums.likelihood().sseGradient()),
                         MathArrays.ebeSubtract(point.form.computeGradient(changes), start.gradient)));
+    }
+
+    private List<Integer> listLagCounts(RegressionSeries reference) {
+        return lagCounts.get(() -> CrossSummary.listLagCounts(reference, pilot));
     }
 
     private static LikelihoodSums computeSums(RegressionSeries reference, Point point) {

@@ -45,7 +45,8 @@ public record TimedErrors(
                         FourierTerms.NONE,
                         design.grid(),
                         design.zone(),
-                        0),
+                        0,
+                        false),
                 new double[0],
                 null);
         return new TimedErrors(

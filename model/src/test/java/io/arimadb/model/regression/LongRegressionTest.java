@@ -121,11 +121,23 @@ class LongRegressionTest {
         assertSameFit(model, fitWithoutSummary(data, model, FitOptions.DEFAULT));
     }
 
-    /** With 22 terms the summary has 1,024 lags, and an MA root of 0.985 needs over 2,000. */
+    /** An MA root of 0.985 needs over 2,000 lags, which a pass could not sum for all pairs of 22 terms. */
+    @Test
+    void fourierTermsDoNotShortenTheSummary() {
+        RegressionCase data = RegressionCase.simulate(
+                TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of(-0.985))), "24:10");
+
+        FittedModel model = fitAndObserve(data, "(0,1,1)", FitOptions.DEFAULT);
+
+        assertThat(model.passCount()).isEqualTo(1);
+        assertSameFit(model, data.fitSequentially("(0,1,1)", FitOptions.DEFAULT));
+    }
+
+    /** The summary has 4,096 lags, and an MA root of 0.995 needs over 7,000. */
     @Test
     void filterThatOutlastsTheSummaryNeedsTheProductsOfTheRowsOnlyAtTheEnd() {
         RegressionCase data = RegressionCase.simulate(
-                TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of(-0.985))), "24:10");
+                TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of(-0.995))), "24:10");
 
         FittedModel model = fitAndObserve(data, "(0,1,1)", FitOptions.DEFAULT);
 

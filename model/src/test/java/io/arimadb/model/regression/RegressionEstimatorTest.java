@@ -342,7 +342,8 @@ class RegressionEstimatorTest {
                 fourier,
                 new TimeGrid(TimeGrid.Kind.FIXED, halfHour, 0, TimeGrid.MICROS_PER_DAY, 0, ""),
                 zone,
-                0);
+                0,
+                false);
         long[] keys = LocalDate.of(2014, 1, 1)
                 .datesUntil(LocalDate.of(2015, 1, 1))
                 .mapToLong(date -> date.atTime(6, 0).atZone(zone).toEpochSecond() * 1_000_000)

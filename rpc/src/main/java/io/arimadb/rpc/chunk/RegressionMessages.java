@@ -108,6 +108,7 @@ public final class RegressionMessages {
                 .addAllCoefficients(Doubles.asList(task.coefficients()))
                 .addAllMean(Doubles.asList(task.mean()))
                 .setLagCount(task.lagCount())
+                .setOmitsFourierTerms(task.omitsFourierTerms())
                 .addAllEnergies(Doubles.asList(task.energies()))
                 .build();
     }
@@ -119,6 +120,7 @@ public final class RegressionMessages {
                 Doubles.toArray(message.getCoefficientsList()),
                 Doubles.toArray(message.getMeanList()),
                 message.getLagCount(),
+                message.getOmitsFourierTerms(),
                 Doubles.toArray(message.getEnergiesList()));
     }
 
@@ -165,7 +167,8 @@ public final class RegressionMessages {
                 .setFourier(design.fourier().toString())
                 .setGrid(GridMessages.toMessage(design.grid()))
                 .setZoneId(design.zone().getId())
-                .setLevel(design.level());
+                .setLevel(design.level())
+                .setUsesPeriodicity(design.usesPeriodicity());
         Optional.ofNullable(design.table()).ifPresent(table -> message.setTable(toMessage(table)));
         return message.build();
     }
@@ -178,7 +181,8 @@ public final class RegressionMessages {
                 toFourierTerms(message.getFourier()),
                 GridMessages.toGrid(message.getGrid()),
                 ZoneId.of(message.getZoneId()),
-                message.getLevel());
+                message.getLevel(),
+                message.getUsesPeriodicity());
     }
 
     private static FourierTerms toFourierTerms(String text) {
