@@ -11,7 +11,6 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Describes what a recovery keeps and loses, for the operator who has to accept it. */
 public final class LossReport {
@@ -52,13 +51,11 @@ public final class LossReport {
         List<String> lines = new ArrayList<>();
         for (int index = 1; index < candidates.size(); index++) {
             CatalogState state = candidates.get(index);
-            List<String> tableNames = UncommittedTail.listReducedTables(candidates.get(index - 1), state);
+            List<String> removals = Removals.describeAll(candidates.get(index - 1), state);
             lines.add("Unknown: whether the entry at %s was committed. It removes %s."
                     .formatted(
                             describeLastEntry(state),
-                            tableNames.isEmpty()
-                                    ? "no rows"
-                                    : tableNames.stream().collect(Collectors.joining("\", \"", "rows of \"", "\""))));
+                            removals.isEmpty() ? "nothing" : String.join(", ", removals)));
         }
         return lines;
     }

@@ -4,11 +4,13 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.BlockId;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides how much a recovery keeps of the entries that the survivor does not know to be committed. They may have been
@@ -29,12 +31,12 @@ public final class UncommittedTail {
                 && !hasLaterLineage(last, survey)
                 && IntStream.range(findCommittedIndex(states, survey), states.size() - 1)
                         .anyMatch(index -> addsBlocks(states.get(index), states.get(index + 1))
-                                || removesRows(states.get(index), states.get(index + 1)));
+                                || removesData(states.get(index), states.get(index + 1)));
     }
 
     /**
      * Returns the consecutive states from which the recovery may continue. There are several if the workers saw a later leader, and nothing
-     * shows whether it kept an entry that removes rows. The operator must then choose.
+     * shows whether it kept an entry that {@linkplain Removals removes data}. The operator must then choose.
      *
      * @param states the last one that is known to be committed, and then the state after each later entry
      */
@@ -50,7 +52,7 @@ public final class UncommittedTail {
         }
         // The blocks that a removal retires are retained for this coordinator, but those that it adds may be gone.
         return List.of(states.get(IntStream.range(committedIndex, states.size() - 1)
-                .filter(index -> removesRows(states.get(index), states.get(index + 1)))
+                .filter(index -> removesData(states.get(index), states.get(index + 1)))
                 .findFirst()
                 .orElse(states.size() - 1)));
     }
@@ -67,21 +69,6 @@ public final class UncommittedTail {
                                         lastIndex,
                                         candidates.getFirst().getLogIndex(),
                                         candidates.getLast().getLogIndex())));
-    }
-
-    /** Returns the tables of {@code previous} of which {@code next} lacks a block or has other tombstones. */
-    static List<String> listReducedTables(CatalogState previous, CatalogState next) {
-        return previous.getTables().stream()
-                .filter(table -> findSameTable(next, table)
-                        .map(later -> !later.blocksById()
-                                        .keySet()
-                                        .containsAll(table.blocksById().keySet())
-                                || !later.tombstones()
-                                        .asList()
-                                        .equals(table.tombstones().asList()))
-                        .orElse(true))
-                .map(TableSnapshot::name)
-                .toList();
     }
 
     private static int findCommittedIndex(List<CatalogState> states, WorkerSurvey survey) {
@@ -112,7 +99,7 @@ public final class UncommittedTail {
         // A missing block may also have been committed and later compacted. It ends the log only if it would replace
         // stored rows.
         int lastIndex = IntStream.range(0, states.size() - 1)
-                .filter(index -> removesRows(states.get(index), states.get(index + 1))
+                .filter(index -> removesData(states.get(index), states.get(index + 1))
                         && (isDiscarded || missingCounts[index + 1] > missingCounts[index]))
                 .findFirst()
                 .orElse(states.size() - 1);
@@ -122,13 +109,13 @@ public final class UncommittedTail {
             long increase = survey.isComplete() || isDiscarded ? missingCounts[index + 1] - missingCounts[index] : 0;
             // New blocks that are stored, or old ones that were released, show that this entry and the earlier ones
             // committed.
-            if (increase < 0 || (increase == 0 && addsBlocks(states.get(index), states.get(index + 1)))) {
+            if (increase < 0 || (increase == 0 && addsWrittenBlocks(states.get(index), states.get(index + 1)))) {
                 break;
             }
             if (increase > 0) {
                 lastIndex = index;
             }
-            if (increase > 0 || removesRows(states.get(index), states.get(index + 1))) {
+            if (increase > 0 || removesData(states.get(index), states.get(index + 1))) {
                 firstIndex = index;
             }
         }
@@ -148,18 +135,24 @@ public final class UncommittedTail {
 
     private static boolean addsBlocks(CatalogState previous, CatalogState next) {
         return next.getTables().stream()
-                .anyMatch(table -> findSameTable(previous, table)
+                .anyMatch(table -> previous.findTable(table.name(), table.id())
                         .map(earlier -> !earlier.blocksById()
                                 .keySet()
                                 .containsAll(table.blocksById().keySet()))
                         .orElse(!table.getBlocks().isEmpty()));
     }
 
-    private static boolean removesRows(CatalogState previous, CatalogState next) {
-        return !listReducedTables(previous, next).isEmpty();
+    /** Unlike {@link #addsBlocks}, ignores the blocks that a rename or a restore takes from {@code previous}, which are stored whether or not it committed. */
+    private static boolean addsWrittenBlocks(CatalogState previous, CatalogState next) {
+        Set<BlockId> earlierIds = streamBlockIds(previous).collect(Collectors.toSet());
+        return streamBlockIds(next).anyMatch(id -> !earlierIds.contains(id) && !previous.isRetired(id));
     }
 
-    private static Optional<TableSnapshot> findSameTable(CatalogState state, TableSnapshot table) {
-        return state.findTable(table.name()).filter(other -> other.id() == table.id());
+    private static Stream<BlockId> streamBlockIds(CatalogState state) {
+        return state.getTables().stream().flatMap(table -> table.blocksById().keySet().stream());
+    }
+
+    private static boolean removesData(CatalogState previous, CatalogState next) {
+        return !Removals.describeAll(previous, next).isEmpty();
     }
 }

@@ -4,6 +4,7 @@ import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.arimadb.coordinator.recovery.LossReport;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -17,7 +18,6 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncommittedTailTest {
     private static final String TABLE = "load";
@@ -204,9 +204,6 @@ class UncommittedTailTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a renamed table's blocks count as new, and so as proof of a commit",
-            withExceptions = AssertionError.class)
     void renameDoesNotProveThatAnEarlierDeletionWasCommitted() {
         recordDeletion();
         fixture.commitStatements(ADMINISTRATOR, TableStatements.renameTable(getTable(), "renamed"));
@@ -217,9 +214,6 @@ class UncommittedTailTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restored table's blocks count as new, and so as proof of a commit",
-            withExceptions = AssertionError.class)
     void restoredTableDoesNotProveThatAnEarlierDeletionWasCommitted() {
         catalog.execute(UndoCommands.setRetention(ADMINISTRATOR, Duration.ofDays(1)));
         recordDeletion();
@@ -231,7 +225,6 @@ class UncommittedTailTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a discarded removal of rows ends the log", withExceptions = AssertionError.class)
     void discardedDeletionOfASearchIsLeftOut() {
         long searchId = fixture.submitSearch(ADMINISTRATOR, TABLE);
         catalog.execute(CatalogCommands.cancelSearch(ADMINISTRATOR, searchId));
@@ -240,6 +233,34 @@ class UncommittedTailTest {
         states.add(catalog.read());
 
         assertThat(chooseIndexByLineage(0, committedId)).isZero();
+    }
+
+    @Test
+    void discardedPurgeIsLeftOut() {
+        catalog.execute(UndoCommands.setRetention(ADMINISTRATOR, Duration.ofDays(1)));
+        fixture.dropTable(TABLE);
+        states.set(0, catalog.read());
+        catalog.execute(UndoCommands.purgeTable(ADMINISTRATOR, TABLE));
+        states.add(catalog.read());
+
+        assertThat(chooseIndexByLineage(0, committedId)).isZero();
+        assertThat(chooseIndexByLineage(1, committedId)).isEqualTo(1);
+    }
+
+    @Test
+    void reportNamesAnUndecidableRemovalOfAUser() {
+        catalog.execute(CatalogCommands.createUser(ADMINISTRATOR, User.create("analyst", "verifier", false)));
+        states.add(catalog.read());
+        catalog.execute(CatalogCommands.dropUser(ADMINISTRATOR, "analyst"));
+        states.add(catalog.read());
+
+        List<CatalogState> candidates =
+                UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId));
+        assertThat(candidates).isEqualTo(states.subList(1, 3));
+        assertThat(LossReport.describeUndecidableEntries(candidates))
+                .singleElement()
+                .asString()
+                .endsWith("It removes the definition of user \"analyst\".");
     }
 
     private void recordDeletion() {
