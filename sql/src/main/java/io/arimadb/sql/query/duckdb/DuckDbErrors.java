@@ -83,6 +83,10 @@ public final class DuckDbErrors {
                     "the oid of system $1 is not supported"),
             new Rule("Invalid Input Error: (relation .* does not exist)", ErrorCode.UNDEFINED_TABLE, "$1"),
             new Rule("Invalid Input Error: (unrecognized configuration.*)", ErrorCode.UNDEFINED_OBJECT, "$1"),
+            new Rule(
+                    "Invalid Input Error: Computed AES tag differs",
+                    ErrorCode.DATA_CORRUPTED,
+                    "the rows that the query spilled are corrupt; repeat it, and check the disk of the coordinator's data directory"),
             new Rule("Invalid (?:Input|type) Error: (.*)", ErrorCode.INVALID_PARAMETER_VALUE, "$1"),
             new Rule(
                     "INTERNAL Error: (.*)",

@@ -31,12 +31,16 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
      * The first two disabled optimizers would merge expressions that differ only in equal intervals, such as 1 month and 30
      * days. The third causes an internal error for an unused aggregate of a correlated subquery.
      * The fourth removes a join whose duplicates a LIMIT or a window function counts.
+     *
+     * <p>Spilled rows are encrypted for the authentication tags, which are DuckDB's only check of those files. Its built-in cipher is unsafe only for secrecy.
      */
     private static final String SETTINGS = """
             SET threads = 1;
             SET async_threads = 0;
             SET memory_limit = '%dMiB';
             SET temp_directory = %%s;
+            SET force_mbedtls_unsafe = true;
+            SET temp_file_encryption = true;
             SET GLOBAL integer_division = true;
             SET GLOBAL ieee_floating_point_ops = false;
             SET GLOBAL default_null_order = 'postgres';
