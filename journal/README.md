@@ -48,6 +48,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Declared time grids](declared-time-grids.md)
 - [Filling missing readings](gap-fill.md). **Superseded** as the default by [the likelihood](likelihood-on-chunks.md)
 - [The likelihood on a cluster's chunks](likelihood-on-chunks.md). Its costs are **superseded** by the next entry
+- [The search with gaps at full size](gap-search-at-full-size.md)
 - [Searches on long series with missing readings](gap-search-speed.md). Its solver is **superseded** by [the sparse solver](sparse-solver.md)
 
 ## Chunks and scheduling

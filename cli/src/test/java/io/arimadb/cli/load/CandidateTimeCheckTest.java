@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CandidateTimeCheckTest {
     private static final LocalDateTime START = LocalDateTime.parse("2024-05-14T18:00");
@@ -152,7 +151,6 @@ class CandidateTimeCheckTest {
         assertThat(loadIntoNewTable(Files.write(file, lines)).rows()).hasSize(ROW_COUNT - 1);
     }
 
-    @ExpectedToFail("a timestamp that is constant in a file is exempt as the time of its export")
     @Test
     void refusesAuditTimestampBesideTheOnlyReadingTime() throws Exception {
         Path file = Files.writeString(

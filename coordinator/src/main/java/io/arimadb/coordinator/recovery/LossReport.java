@@ -53,9 +53,7 @@ public final class LossReport {
             CatalogState state = candidates.get(index);
             List<String> removals = Removals.describeAll(candidates.get(index - 1), state);
             lines.add("Unknown: whether the entry at %s was committed. It removes %s."
-                    .formatted(
-                            describeLastEntry(state),
-                            removals.isEmpty() ? "nothing" : String.join(", ", removals)));
+                    .formatted(describeLastEntry(state), removals.isEmpty() ? "nothing" : String.join(", ", removals)));
         }
         return lines;
     }

@@ -28,10 +28,16 @@ final class Removals {
                                 .filter(search -> next.findSearch(search.id()).isEmpty())
                                 .map(search -> "search " + search.id()),
                         streamMissing(previous, next, CatalogState::getUsers)
-                                .map(user -> "the definition of user \"%s\"".formatted(user.identity().name())),
+                                .map(user -> "the definition of user \"%s\""
+                                        .formatted(user.identity().name())),
                         streamMissing(previous, next, CatalogState::getViews)
                                 .map(view -> "the definition of view \"%s\"".formatted(view.getName())),
-                        streamMissing(previous, next, state -> state.getModelNames().entriesByName().entrySet())
+                        streamMissing(
+                                        previous,
+                                        next,
+                                        state -> state.getModelNames()
+                                                .entriesByName()
+                                                .entrySet())
                                 .map(entry -> "the model name \"%s\"".formatted(entry.getKey())))
                 .flatMap(Function.identity())
                 .distinct()
@@ -43,7 +49,8 @@ final class Removals {
     private static List<RestorePointKey> listRestorePoints(CatalogState state) {
         return state.getUndo()
                 .streamPoints()
-                .map(point -> new RestorePointKey(point.table().name(), point.table().id(), point.table().version()))
+                .map(point -> new RestorePointKey(
+                        point.table().name(), point.table().id(), point.table().version()))
                 .toList();
     }
 
@@ -57,14 +64,19 @@ final class Removals {
     private static boolean losesRows(TableSnapshot table, CatalogState next) {
         return next.findTable(table.name())
                 .filter(later -> later.id() == table.id())
-                .map(later -> !later.blocksById().keySet().containsAll(table.blocksById().keySet())
-                        || !later.tombstones().asList().equals(table.tombstones().asList()))
+                .map(later -> !later.blocksById()
+                                .keySet()
+                                .containsAll(table.blocksById().keySet())
+                        || !later.tombstones()
+                                .asList()
+                                .equals(table.tombstones().asList()))
                 .orElse(true);
     }
 
     private static boolean losesPrivileges(TableSnapshot table, CatalogState next) {
         return next.findTable(table.name(), table.id())
-                .filter(later -> !later.owner().equals(table.owner()) || !later.grants().containsAll(table.grants()))
+                .filter(later ->
+                        !later.owner().equals(table.owner()) || !later.grants().containsAll(table.grants()))
                 .isPresent();
     }
 }

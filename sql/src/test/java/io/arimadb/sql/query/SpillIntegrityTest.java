@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.pgcatalog.base.BaseViews;
 import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
 import io.arimadb.sql.query.duckdb.ResultCursor;
-import io.arimadb.sql.pgcatalog.base.BaseViews;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
