@@ -61,6 +61,9 @@ final class SeriesAssembler {
     /** A chunk's elements in the lists of an {@link Assembly} and of its key. */
     private static final long CACHED_BYTES_PER_CHUNK = 256;
 
+    /** A chunk's view with its selection, and its elements in a sequence. */
+    private static final long CACHED_BYTES_PER_VIEW = 768;
+
     private final ChunkDispatcher dispatcher;
     private final SeriesContext context;
     private final SeriesMemory memory;
@@ -72,6 +75,7 @@ final class SeriesAssembler {
     private final List<SelectedChunk> chunks;
 
     private final SeriesPlan plan;
+    private final AssemblyKey key;
     private final Supplier<ChunkSequence> unalteredSequence;
 
     private record SelectedChunk(ChunkReference reference, ReadingStatistics statistics) {}
@@ -106,6 +110,8 @@ final class SeriesAssembler {
         }
     }
 
+    private record SequenceKey(AssemblyKey assembly, GapFill fill) {}
+
     /** Builds the chunks that do not exist yet. Throws {@code INVALID_SERIES} if the options reject the rows. */
     SeriesAssembler(
             ChunkDispatcher dispatcher,
@@ -124,7 +130,7 @@ final class SeriesAssembler {
         columns = merged != null
                 ? MergedRows.COLUMNS
                 : SeriesSchemas.describeColumns(context.getSnapshot().schema(), request.valueColumnIndex());
-        AssemblyKey key = new AssemblyKey(
+        key = new AssemblyKey(
                 request.snapshot().schema(), request.key(), request.modelGrid(), request.checksRows(), storedChunks);
         boolean isCached = storedChunks.size() >= MIN_CACHED_CHUNK_COUNT;
         Assembly assembly =
@@ -142,8 +148,9 @@ final class SeriesAssembler {
 
     /** Evicts the assemblies of the series that can no longer be opened. */
     static void removeObsoleteAssemblies(BudgetedCache cache) {
-        cache.removeValues(key ->
-                key instanceof AssemblyKey assembly && assembly.chunks.stream().anyMatch(Chunk::isRemoved));
+        cache.removeValues(
+                key -> (key instanceof SequenceKey sequence ? sequence.assembly : key) instanceof AssemblyKey assembly
+                        && assembly.chunks.stream().anyMatch(Chunk::isRemoved));
     }
 
     private static Supplier<ChunkSequence> memoizeSequence(List<SelectedChunk> chunks) {
@@ -186,9 +193,20 @@ final class SeriesAssembler {
     /** Returns the chunks with one row for each grid time that has a reading, and with their gaps filled. */
     ChunkSequence createSequence(GapFill fill) {
         long filledRowCount = fill.kind() == GapFill.Kind.MASK ? plan.getMaskedRowCount() : 0;
-        return filledRowCount == 0 && isUnaltered(fill)
-                ? unalteredSequence.get()
-                : toSequence(createParts(fill), filledRowCount);
+        if (filledRowCount == 0 && isUnaltered(fill)) {
+            return unalteredSequence.get();
+        }
+        // Views with rows of other chunks take memory that each series reserves for itself.
+        if (chunks.size() < MIN_CACHED_CHUNK_COUNT || fill.kind() == GapFill.Kind.DRAW || hasPrecedingLines(fill)) {
+            return toSequence(createParts(fill), filledRowCount);
+        }
+        // A search must not wait for the computation of another, which may have a lower priority.
+        SequenceKey sequenceKey = new SequenceKey(key, fill);
+        return (ChunkSequence) memory.getSharedCache().findValue(sequenceKey).orElseGet(() -> {
+            ChunkSequence sequence = toSequence(createParts(fill), filledRowCount);
+            memory.getSharedCache().putValue(sequenceKey, CACHED_BYTES_PER_VIEW * chunks.size(), sequence);
+            return sequence;
+        });
     }
 
     /** Returns how many rows of the plan's sequence each chunk of {@code table} has, without the empty ones. */
@@ -318,13 +336,17 @@ final class SeriesAssembler {
                 && fill.getLength(plan.statistics().missingCount()) == 0;
     }
 
+    private static boolean hasPrecedingLines(GapFill fill) {
+        return fill.kind() == GapFill.Kind.MASK && fill.getPeriod() > 1;
+    }
+
     private List<SeriesPart> createParts(GapFill fill) {
         if (isUnaltered(fill)) {
             return listUnalteredParts(chunks);
         }
         List<GridStatistics> scans = scanChunks(plan.grid(), fill);
         Iterator<DrawInputs> drawInputs = planDraws(fill, scans).iterator();
-        Map<Long, ByteString> precedingLines = fill.kind() == GapFill.Kind.MASK && fill.getPeriod() > 1
+        Map<Long, ByteString> precedingLines = hasPrecedingLines(fill)
                 ? new PrecedingSeasons(plan.grid(), fill).readLines(createReader(), scans, memory)
                 : Map.of();
         List<SeriesPart> parts = new ArrayList<>();

@@ -184,6 +184,7 @@ public final class SeriesProvider implements SeriesSource {
                                 new PassBatcher(
                                         tasks -> startSharedPass(runner, tasks, passDuration),
                                         passDuration,
+                                        chunks.size() >= countCores(workers),
                                         () -> 2 * dispatcher.countContendedWorkers(context) >= workers.size()),
                                 memory,
                                 workers.size(),

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.pass;
 
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.Memo;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
@@ -9,8 +10,11 @@ import io.arimadb.model.series.TaskSize;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +26,10 @@ import java.util.function.Supplier;
 /**
  * Lets the concurrent fits of a series share passes: one scan of the rows and one message per worker. {@linkplain
  * ChunkTask#isPreparation Preparations} have a pass of their own, which runs first, so that the tasks that follow them
- * share the scan of those that needed none. Thread-safe.
+ * share the scan of those that needed none.
+ *
+ * <p>A thread's consecutive evaluations are its <i>rounds</i>. One that misses the pass of a round runs it in a pass of its own, and
+ * the next round waits for it. See journal/search-rounds.md. Thread-safe.
  */
 public final class PassBatcher {
     static final int MAX_TASK_COUNT = 32;
@@ -30,14 +37,17 @@ public final class PassBatcher {
     /** Keeps messages small when tasks carry the long states of seasonal models. */
     private static final long MAX_INPUT_VALUE_COUNT = 1 << 20;
 
-    /** Allows the states of all plain orders, however many chunks a series has. */
-    private static final long MAX_INPUT_VALUES_PER_CHUNK = 256;
+    /** Allows the boundaries of twelve plain orders with gaps, however many chunks a series has. */
+    private static final long MAX_INPUT_VALUES_PER_CHUNK = 1024;
 
     /** A response has the results of at least one chunk, for all tasks. */
     private static final long MAX_CHUNK_RESULT_BYTES = 4 << 20;
 
     /** While other searches occupy the workers, waiting costs a scan nothing, and a second scan reads all rows again. */
     private static final int MAX_CONTENDED_TIMEOUT_COUNT = 5;
+
+    /** A thread that begins to wait in a {@link Memo} notifies nobody. */
+    private static final long POLL_NANOS = Duration.ofMillis(5).toNanos();
 
     /** In the order in which batches start. */
     private enum Kind {
@@ -47,22 +57,26 @@ public final class PassBatcher {
 
     private final Function<List<PassTask>, ListenableFuture<PassResult>> passStarter;
     private final Duration collectionTimeout;
+    private final boolean occupiesAllCores;
     private final BooleanSupplier areWorkersContended;
     private final Map<Kind, Batch> openBatches = new EnumMap<>(Kind.class);
-    private volatile CountDownLatch latestPreparationEnded = new CountDownLatch(0);
+    private final Set<Batch> runningBatches = new HashSet<>();
+    private final Map<Thread, Integer> roundsByThread = new HashMap<>();
     private int participantCount;
     private int runningSummaryCount;
-    private long endedSummaryCount;
 
     /**
-     * A pass starts when every participant has a task, or after {@code collectionTimeout}. If a scan times out
-     * during a preparation, its timeout restarts once, at the end of that preparation. It also restarts while a
-     * summary is computed, once after that, and a few times while {@code areWorkersContended} by other searches.
+     * A pass starts when no participant can add a task to it, or after {@code collectionTimeout}. The timeout restarts while a summary or
+     * a pass runs whose fits will probably join, once after that, and a few times while {@code areWorkersContended} by other searches.
+     *
+     * @param occupiesAllCores whether a pass leaves no core idle, so that a concurrent one would only slow it down
      */
     public PassBatcher(
             Function<List<PassTask>, ListenableFuture<PassResult>> passStarter,
             Duration collectionTimeout,
+            boolean occupiesAllCores,
             BooleanSupplier areWorkersContended) {
+        this.occupiesAllCores = occupiesAllCores;
         this.areWorkersContended = areWorkersContended;
         this.passStarter = passStarter;
         this.collectionTimeout = collectionTimeout;
@@ -90,7 +104,7 @@ public final class PassBatcher {
         } finally {
             synchronized (this) {
                 runningSummaryCount--;
-                endedSummaryCount++;
+                openBatches.values().forEach(Batch::restartTimeout);
             }
         }
     }
@@ -109,7 +123,8 @@ public final class PassBatcher {
                     task.task().isPreparation() ? Kind.PREPARATION : Kind.SCAN, this::startBatch);
             taskIndex = batch.tasks.size();
             batch.tasks.add(task);
-            batch.waiterCount++;
+            batch.threads.add(Thread.currentThread());
+            batch.round = Math.max(batch.round, roundsByThread.getOrDefault(Thread.currentThread(), 0) + 1);
             batch.inputValueCount +=
                     task.chunkInputs().stream().mapToLong(input -> input.length).sum();
             batch.maxInputValueCount = Math.max(
@@ -129,48 +144,61 @@ public final class PassBatcher {
             reportListener.accept(result.report());
             return result.results().get(taskIndex);
         } finally {
-            removeWaiter(batch);
+            removeThread(batch);
         }
     }
 
     private Batch startBatch(Kind kind) {
         Batch batch = new Batch(kind);
-        if (kind == Kind.PREPARATION) {
-            latestPreparationEnded = batch.ended;
-        }
-        Thread.startVirtualThread(() -> {
-            batch.result.run();
-            batch.ended.countDown();
-        });
+        Thread.startVirtualThread(batch.result);
         return batch;
     }
 
     private void closeBatchIfAllWait() {
-        int taskCount = openBatches.values().stream()
-                .mapToInt(batch -> batch.tasks.size())
-                .sum();
-        if (taskCount >= participantCount) {
-            openBatches.values().stream().findFirst().ifPresent(this::closeBatch);
+        if (openBatches.isEmpty()) {
+            return;
+        }
+        Batch first = openBatches.values().iterator().next();
+        List<Thread> threads = new ArrayList<>();
+        openBatches.values().forEach(batch -> threads.addAll(batch.threads));
+        runningBatches.stream()
+                .filter(batch -> batch.round >= first.round && !first.waitsFor(batch))
+                .forEach(batch -> threads.addAll(batch.threads));
+        if (threads.size() + Memo.countWaiters(threads) >= participantCount) {
+            closeBatch(first);
         }
     }
 
-    private synchronized void closeBatch(Batch batch) {
+    private void closeBatch(Batch batch) {
         if (openBatches.remove(batch.kind, batch)) {
+            runningBatches.add(batch);
+            batch.threads.forEach(thread -> roundsByThread.put(thread, batch.round));
             batch.closed.countDown();
         }
     }
 
-    private synchronized long getEndedSummaryCount() {
-        return endedSummaryCount;
+    /** Closes the open {@code batch} if it should start. Returns the nanoseconds until the next check, or 0 once it has timed out. */
+    private synchronized long checkBatch(Batch batch) {
+        closeBatchIfAllWait();
+        if (runningSummaryCount > 0
+                || runningBatches.stream().anyMatch(batch::waitsFor)
+                || (batch.kind == Kind.SCAN && openBatches.containsKey(Kind.PREPARATION))) {
+            batch.restartTimeout();
+        }
+        return Math.clamp(batch.deadlineNanos - System.nanoTime(), 0, POLL_NANOS);
     }
 
-    private synchronized boolean hasRunSummarySince(long earlierEndedCount) {
-        return runningSummaryCount > 0 || endedSummaryCount > earlierEndedCount;
+    private synchronized void endBatch(Batch batch) {
+        if (runningBatches.remove(batch)) {
+            openBatches.values().stream().filter(open -> open.waitsFor(batch)).forEach(Batch::restartTimeout);
+        }
     }
 
-    private synchronized void removeWaiter(Batch batch) {
-        if (--batch.waiterCount == 0) {
+    private synchronized void removeThread(Batch batch) {
+        batch.threads.remove(Thread.currentThread());
+        if (batch.threads.isEmpty()) {
             closeBatch(batch);
+            endBatch(batch);
             batch.result.cancel(true);
         }
     }
@@ -178,38 +206,60 @@ public final class PassBatcher {
     private final class Batch {
         final Kind kind;
         final List<PassTask> tasks = new ArrayList<>();
+        /** Those that wait for the result. */
+        final List<Thread> threads = new ArrayList<>();
+
         final CountDownLatch closed = new CountDownLatch(1);
-        final CountDownLatch ended = new CountDownLatch(1);
         final FutureTask<PassResult> result = new FutureTask<>(this::run);
+        volatile long deadlineNanos;
         long inputValueCount;
         long maxInputValueCount = MAX_INPUT_VALUE_COUNT;
         long chunkResultBytes;
-        int waiterCount;
+        /** The highest round of the threads. */
+        int round;
 
         Batch(Kind kind) {
             this.kind = kind;
+            restartTimeout();
+        }
+
+        void restartTimeout() {
+            deadlineNanos = System.nanoTime() + collectionTimeout.toNanos();
+        }
+
+        /** Returns whether the fits of {@code running} will probably join this batch. No fit waits for the scan of a slow order. */
+        boolean waitsFor(Batch running) {
+            return running.kind == kind
+                    ? occupiesAllCores
+                            && running.round < round
+                            && running.tasks.stream()
+                                    .allMatch(task -> task.task().isLight())
+                    : kind == Kind.SCAN;
         }
 
         private PassResult run() throws InterruptedException {
-            if (!awaitClose() && kind == Kind.SCAN && latestPreparationEnded.getCount() > 0) {
-                latestPreparationEnded.await();
+            try {
                 awaitClose();
+                return Blocking.awaitOrCancel(passStarter.apply(tasks));
+            } finally {
+                endBatch(this);
             }
-            closeBatch(this);
-            return Blocking.awaitOrCancel(passStarter.apply(tasks));
         }
 
-        private boolean awaitClose() throws InterruptedException {
-            long endedCount;
+        private void awaitClose() throws InterruptedException {
             int contendedCount = 0;
-            do {
-                endedCount = getEndedSummaryCount();
-                if (closed.await(collectionTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
-                    return true;
+            while (closed.getCount() > 0) {
+                long waitNanos = checkBatch(this);
+                if (waitNanos > 0) {
+                    var _ = closed.await(waitNanos, TimeUnit.NANOSECONDS);
+                } else if (areWorkersContended.getAsBoolean() && ++contendedCount < MAX_CONTENDED_TIMEOUT_COUNT) {
+                    restartTimeout();
+                } else {
+                    synchronized (PassBatcher.this) {
+                        closeBatch(this);
+                    }
                 }
-            } while (hasRunSummarySince(endedCount)
-                    || (areWorkersContended.getAsBoolean() && ++contendedCount < MAX_CONTENDED_TIMEOUT_COUNT));
-            return false;
+            }
         }
     }
 }

@@ -282,12 +282,13 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         if (historyLength >= MIN_PEER_HISTORY_LENGTH) {
             return historyLength;
         }
-        return tasks.getFirst().task().isEvaluation()
+        boolean readsFromPeers = tasks.stream().anyMatch(task -> task.task().isRepeated())
+                ? historyLength >= ReadResults.SHORT_HISTORY_LENGTH
+                : tasks.getFirst().task().isEvaluation()
                         && historyLength > ReadResults.SHORT_HISTORY_LENGTH
                         && sequence.getChunks().size() >= MIN_PEER_CHUNK_COUNT
-                        && sequence.getRowCount() / sequence.getChunks().size() >= MIN_PEER_HISTORY_LENGTH
-                        && (runCount <= MAX_PEER_RUN_COUNT
-                                || tasks.stream().anyMatch(task -> task.task().isRepeated()))
+                        && runCount <= MAX_PEER_RUN_COUNT;
+        return readsFromPeers && sequence.getRowCount() / sequence.getChunks().size() >= MIN_PEER_HISTORY_LENGTH
                 ? chooseReadCount(Long.MAX_VALUE, historyLength)
                 : 0;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.SettableFuture;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.Memo;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.DerivativeOrder;
@@ -109,6 +110,44 @@ class PassBatcherTest {
         assertThat(contentionCheckCount).hasValue(expectedTimeoutCount);
     }
 
+    @Test
+    void fitThatWaitsForTheMemoOfAnotherDoesNotDelayItsScan() throws InterruptedException {
+        PassBatcher batcher = startFits(NEVER, List.of());
+        Memo<TaskResult> memo = new Memo<>();
+        batcher.addParticipant();
+        batcher.addParticipant();
+        for (int i = 0; i < 2; i++) {
+            fits.execute(() -> memo.get(() -> batcher.runTask(new PassTask(SUMS, List.of()), _ -> {})));
+        }
+
+        passes.take().completeAfterCheck(SUMS);
+    }
+
+    @Test
+    void lateFitRunsItsRoundAtOnceAndThenWaitsForTheOthers() throws InterruptedException {
+        PassBatcher batcher = startFits(NEVER, List.of(List.of(SUMS, SUMS)));
+        StartedPass earlyPass = passes.take();
+        batcher.addParticipant();
+        fits.execute(() -> runFit(batcher, List.of(SUMS, SUMS)));
+
+        passes.take().completeAfterCheck(SUMS);
+        earlyPass.completeAfterCheck(SUMS);
+        passes.take().completeAfterCheck(SUMS, SUMS);
+    }
+
+    @Test
+    void scanOutlastsItsTimeoutDuringTheScanOfAnEarlierRound() throws InterruptedException {
+        PassBatcher batcher = startFits(Duration.ofMillis(1), List.of(List.of(SUMS)));
+        StartedPass earlyPass = passes.take();
+        batcher.addParticipant();
+        fits.execute(() -> runFit(batcher, List.of(SUMS, SUMS)));
+        passes.take().completeAfterCheck(SUMS);
+
+        assertThat(passes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+        earlyPass.completeAfterCheck(SUMS);
+        passes.take().completeAfterCheck(SUMS);
+    }
+
     private PassBatcher startFits(Duration collectionTimeout, List<List<RecurrenceTask>> tasksByFit) {
         PassBatcher batcher = new PassBatcher(
                 tasks -> {
@@ -117,6 +156,7 @@ class PassBatcherTest {
                     return pass.result();
                 },
                 collectionTimeout,
+                true,
                 () -> contentionCheckCount.incrementAndGet() <= contendedCheckLimit);
         tasksByFit.forEach(_ -> batcher.addParticipant());
         tasksByFit.forEach(tasks -> fits.execute(() -> runFit(batcher, tasks)));

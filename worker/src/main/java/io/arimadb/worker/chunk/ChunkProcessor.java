@@ -28,6 +28,7 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,8 +235,8 @@ final class ChunkProcessor {
     }
 
     /** Returns whether the item takes microseconds. In the executor's queue, it would wait for the summaries of the same search. */
-    private static boolean isLookup(ChunkItem item) {
-        return !item.getView().hasSelection()
+    private boolean isLookup(ChunkItem item) {
+        return (!item.getView().hasSelection() || store.isInMemory(item.getView()))
                 && (item.hasDescribe() || (item.hasRead() && item.getRead().getCount() <= MAX_LOOKUP_ROW_COUNT));
     }
 
@@ -294,8 +295,10 @@ final class ChunkProcessor {
     private List<TaskInput> createInputs(PassInput pass, SeriesRows history) {
         List<double[]> chunkInputs = ChunkMessages.decodeArrays(pass.getChunkInputsList(), tasks.size());
         List<TaskInput> inputs = new ArrayList<>();
+        Map<Integer, SeriesRows> historiesByLength = new HashMap<>();
         for (int i = 0; i < tasks.size(); i++) {
-            SeriesRows taskHistory = history.sliceTail(tasks.get(i).historyLength());
+            SeriesRows taskHistory =
+                    historiesByLength.computeIfAbsent(tasks.get(i).historyLength(), history::sliceTail);
             inputs.add(new TaskInput(tasks.get(i), pass.getFirstRowIndex(), taskHistory, chunkInputs.get(i)));
         }
         return inputs;

@@ -20,7 +20,6 @@ import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.BulkPort;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
-import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.CountKeysRequest;
@@ -279,7 +278,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             case ChunkValues.CacheKey chunkKey
             when chunkKey.chunkId() instanceof ChunkView view -> List.of(view.getId());
             case PartialSums.Key sumKey -> sumKey.chunkIds();
-            case ChunkItem historyKey -> List.of(historyKey.getView().getId());
+            case PeerHistories.CacheKey historyKey -> List.of(historyKey.view().getId());
             default -> List.of();
         };
     }

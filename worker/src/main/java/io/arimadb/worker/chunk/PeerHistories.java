@@ -8,7 +8,9 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.ChunkItem;
+import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.PeerRead;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -32,6 +34,17 @@ final class PeerHistories {
     /** A read waits for its peer's current task, so a worker with many runs overlaps them. */
     private static final int MAX_CONCURRENT_READ_COUNT = 32;
 
+    /** The rows of {@code view} that end at {@code endIndex}. The longest read of them serves all history lengths. */
+    record CacheKey(ChunkView view, int endIndex) {
+        static CacheKey of(ChunkItem item) {
+            return new CacheKey(
+                    item.getView(),
+                    item.getRead().getFirstIndex() + item.getRead().getCount());
+        }
+    }
+
+    private record CachedRows(RowsMessage rows, int rowCount) {}
+
     private PeerHistories() {}
 
     /** Returns {@code request} with its histories, or nothing if a peer did not supply one. */
@@ -44,9 +57,9 @@ final class PeerHistories {
         SetMultimap<Integer, ChunkItem> uncachedByWorker = LinkedHashMultimap.create();
         for (ChunkItem item : request.getItemsList()) {
             for (PeerRead read : item.getPass().getHistoryReadsList()) {
-                cache.findValue(read.getItem())
+                findRows(cache, read.getItem())
                         .ifPresentOrElse(
-                                rows -> rowsByItem.put(read.getItem(), (RowsMessage) rows),
+                                rows -> rowsByItem.put(read.getItem(), rows),
                                 () -> uncachedByWorker.put(read.getWorkerId(), read.getItem()));
             }
         }
@@ -59,7 +72,10 @@ final class PeerHistories {
                 .forEach(fetched::putAll);
         // Every evaluation reads its history again. A summary's result is cached instead.
         if (request.getPartialSumsCount() == 0) {
-            fetched.forEach((item, rows) -> cache.getValue(item, rows.getSerializedSize(), () -> rows));
+            fetched.forEach((item, rows) -> cache.replaceValue(
+                    CacheKey.of(item),
+                    rows.getSerializedSize(),
+                    new CachedRows(rows, item.getRead().getCount())));
         }
         if (!fetched.keySet().containsAll(uncachedByWorker.values())) {
             return Optional.empty();
@@ -72,6 +88,15 @@ final class PeerHistories {
             }
         }
         return Optional.of(completed.build());
+    }
+
+    private static Optional<RowsMessage> findRows(BudgetedCache cache, ChunkItem item) {
+        int rowCount = item.getRead().getCount();
+        return cache.findValue(CacheKey.of(item))
+                .map(CachedRows.class::cast)
+                .filter(cached -> cached.rowCount >= rowCount)
+                .map(cached ->
+                        ChunkMessages.sliceTail(List.of(cached.rows), rowCount).getFirst());
     }
 
     /** Returns the rows that the peer supplies. A history can span hundreds of short chunks, so they share a call. */

@@ -41,6 +41,7 @@ record RequestSize(long byteCount, int concurrency) {
                 tasks.stream().map(task -> task.estimateSize(1, rowCount)).toList();
         long historyBytes = tasks.stream()
                 .mapToLong(task -> (long) task.historyLength() * SeriesRows.BYTES_PER_ROW)
+                .distinct()
                 .sum();
         long sumBytes = sizes.stream().mapToLong(TaskSize::sumBytes).sum();
         long outputBytes = sizes.stream().mapToLong(TaskSize::outputBytes).sum();

@@ -152,6 +152,44 @@ class PartialSumsTest {
         assertThat(budgets.getFirst().getUserBytes("(caches)")).isZero();
     }
 
+    @Test
+    void cachedHistoryServesShorterHistoriesWithoutItsPeer() {
+        assertThat(summarizeWithPeerHistory(500).getNodesList()).hasSize(1);
+        ProcessChunksResponse expected = summarizeWithPeerHistory(200);
+        assertThat(summarizeWithPeerHistory(1000).getNodesList()).hasSize(1);
+        servers.getFirst().close();
+
+        assertThat(summarizeWithPeerHistory(200)).isEqualTo(expected);
+        assertThat(summarizeWithPeerHistory(700).getNodesList()).hasSize(1);
+        assertThat(summarizeWithPeerHistory(2000).getNodesList()).isEmpty();
+    }
+
+    /** Runs an ordinary pass on the first chunk of worker 1, which reads {@code historyLength} rows from worker 0. */
+    private ProcessChunksResponse summarizeWithPeerHistory(int historyLength) {
+        ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder()
+                .addTasks(TaskMessages.toMessage(new SummaryTask(Differencing.NONE, historyLength, 0, null)))
+                .setMaxChunkRowCount(CHUNK_ROW_COUNT);
+        addHistoryRead(
+                request.addItemsBuilder()
+                        .setIndex(2)
+                        .setView(createView(2))
+                        .getPassBuilder()
+                        .setFirstRowIndex(2L * CHUNK_ROW_COUNT),
+                0,
+                historyLength);
+        return client.call(1, stub -> stub.processChunks(request.build()));
+    }
+
+    private static void addHistoryRead(PassInput.Builder pass, int holderId, int rowCount) {
+        pass.addHistoryReadsBuilder()
+                .setWorkerId(holderId)
+                .getItemBuilder()
+                .setView(createView(2 * holderId + 1))
+                .getReadBuilder()
+                .setFirstIndex(CHUNK_ROW_COUNT - rowCount)
+                .setCount(rowCount);
+    }
+
     private void dropChunk(int index) {
         client.call(
                 0,
@@ -189,13 +227,7 @@ class PartialSumsTest {
                     .getPassBuilder()
                     .setFirstRowIndex((long) index * CHUNK_ROW_COUNT);
             if (workerId > 0 && index == 2 * workerId) {
-                pass.addHistoryReadsBuilder()
-                        .setWorkerId(workerId - 1)
-                        .getItemBuilder()
-                        .setView(createView(index - 1))
-                        .getReadBuilder()
-                        .setFirstIndex(CHUNK_ROW_COUNT - TASK.historyLength())
-                        .setCount(TASK.historyLength());
+                addHistoryRead(pass, workerId - 1, TASK.historyLength());
             }
         }
         return client.call(workerId, stub -> stub.processChunks(request.build()));
