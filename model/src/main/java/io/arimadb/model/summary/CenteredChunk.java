@@ -1,4 +1,5 @@
 package io.arimadb.model.summary;
+import com.google.common.primitives.Ints;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
@@ -21,12 +22,19 @@ final class CenteredChunk {
     private final int laneLength;
     private final int firstRow;
     private final double center;
+    private final ReplacedRows replaced;
 
     CenteredChunk(ChunkValues values, double[] history, Differencing differencing, double center) {
+        this(values, history, differencing, center, ReplacedRows.NONE);
+    }
+
+    /** @param replaced can also give values to the rows that the differencing consumes */
+    CenteredChunk(ChunkValues values, double[] history, Differencing differencing, double center, ReplacedRows replaced) {
+        this.replaced = replaced;
         differenced = new DifferencedChunk(values, history, differencing.periods());
         endRow = values.getRowCount();
         laneLength = values.getLaneLength();
-        firstRow = Math.min(differencing.getLag() - history.length, endRow);
+        firstRow = Ints.min(differencing.getLag() - history.length, replaced.getFirstRow(), endRow);
         this.center = center;
     }
 
@@ -46,6 +54,7 @@ final class CenteredChunk {
     /** Returns the rows from {@code start} up to {@code end}. */
     double[] readRows(int start, int end) {
         double[] values = differenced.readRows(start, end - start);
+        replaced.replaceRows(start, values);
         for (int i = 0; i < values.length; i++) {
             values[i] -= center;
         }
@@ -92,6 +101,7 @@ final class CenteredChunk {
 
     private void readUncenteredLanes(int firstStep, int stepCount, double[] target) {
         differenced.readLanes(firstStep, stepCount, target);
+        replaced.replaceLanes(laneLength, firstStep, stepCount, target);
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             for (int step = 0; step < Math.min(stepCount, firstRow - lane * laneLength - firstStep); step++) {
                 target[step * LANE_COUNT + lane] = center;

@@ -1,4 +1,6 @@
 package io.arimadb.model.summary;
+import java.util.Optional;
+import io.arimadb.model.series.TaskResult;
 
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
@@ -9,11 +11,14 @@ import io.arimadb.model.series.TaskSize;
 
 /** Runs {@code task} on a {@link DifferencedSeries}, which has {@code mean} where {@code differences} has no value. */
 public record DifferenceTask(SegmentDifferences differences, double mean, ChunkTask task) implements DerivingTask {
+    /** The rows exist as a chunk's copy, joined to their history, and twice as differences. */
+    private static final int COPY_COUNT = 4;
+
     static SeriesRows fillDifferences(SegmentDifferences differences, double mean, SeriesRows rows) {
-        double[] values = differences.computeDifferences(rows);
-        for (int row = 0; row < values.length; row++) {
-            values[row] = Double.isNaN(values[row]) ? mean : values[row];
-        }
+        double[] values = new double[rows.getRowCount()];
+        double[] defined = differences.differencing().apply(rows.values().clone());
+        System.arraycopy(defined, 0, values, values.length - defined.length, defined.length);
+        differences.findUndefinedRows(rows.mask(), values.length).stream().forEach(row -> values[row] = mean);
         return SeriesRows.of(values);
     }
 
@@ -23,12 +28,49 @@ public record DifferenceTask(SegmentDifferences differences, double mean, ChunkT
     }
 
     @Override
+    public boolean isSummary() {
+        return task.isSummary();
+    }
+
+    @Override
+    public int countFixedPointSums() {
+        return task.countFixedPointSums();
+    }
+
+    @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         TaskSize size = task.estimateSize(chunkCount, rowCount);
+        long bytesPerRow = SegmentDifferences.WORKING_BYTES_PER_ROW
+                + (findDirectSummary().isPresent() ? 0 : COPY_COUNT * SeriesRows.BYTES_PER_ROW);
         return new TaskSize(
                 size.sumBytes(),
                 size.outputBytes(),
-                size.workingBytes() + SegmentDifferences.estimateRowBytes((long) rowCount + historyLength()));
+                size.workingBytes() + bytesPerRow * ((long) rowCount + historyLength()));
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
+        return findDirectSummary()
+                .map(summary -> summarizeSource(summary, chunk, input))
+                .orElseGet(() -> DerivingTask.super.execute(chunk, input));
+    }
+
+    /** Returns {@code task} if it can read the source's chunk, without a derived copy. */
+    private Optional<SummaryTask> findDirectSummary() {
+        return task instanceof SummaryTask summary && summary.differencing().equals(Differencing.NONE)
+                ? Optional.of(summary)
+                : Optional.empty();
+    }
+
+    /** A chunk without undefined differences shares its cached first level with the source. */
+    private TaskResult summarizeSource(SummaryTask summary, ChunkValues chunk, TaskInput input) {
+        int[] rows = differences.listUndefinedRows(chunk, input.historyRows(), summary.historyLength());
+        SummaryTask sourceTask =
+                new SummaryTask(differences.differencing(), summary.lagCount(), summary.center(), summary.format());
+        return sourceTask.summarizeChunk(
+                chunk,
+                input.historyRows().sliceTail(sourceTask.historyLength()).values(),
+                new ReplacedRows(rows, mean));
     }
 
     @Override

@@ -1,4 +1,5 @@
 package io.arimadb.model.summary;
+import java.util.function.Supplier;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
@@ -88,19 +89,27 @@ public record SummaryTask(
 
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
+        return summarizeChunk(chunk, input.history(), ReplacedRows.NONE);
+    }
+
+    /** {@code history} has at most {@link #historyLength} rows. */
+    TaskResult summarizeChunk(ChunkValues chunk, double[] history, ReplacedRows replaced) {
+        Supplier<CenteredChunk> centered = () -> new CenteredChunk(chunk, history, differencing, center, replaced);
         if (format != null) {
             // A worker keeps these sums for several chunks together, since those of one are almost as large as the
             // chunk.
-            double[] encoded = LaggedProducts.compute(
-                    new CenteredChunk(chunk, input.history(), differencing, center),
-                    lagCount,
-                    sums -> format.encodeValues(sums, lagCount));
+            double[] encoded =
+                    LaggedProducts.compute(centered.get(), lagCount, sums -> format.encodeValues(sums, lagCount));
             return new TaskResult(encoded, List.of(new double[0]), Reduction.FIXED_POINT_SUM);
         }
-        double[] sums = chunk.memoize(
-                new CacheKey(differencing, center, ImmutableDoubleArray.copyOf(input.history())),
-                double[].class,
-                () -> FirstLevel.compute(new CenteredChunk(chunk, input.history(), differencing, center)));
+        Supplier<double[]> computation = () -> FirstLevel.compute(centered.get());
+        // The replacing value changes with every write, so those sums are not cached.
+        double[] sums = replaced.isEmpty()
+                ? chunk.memoize(
+                        new CacheKey(differencing, center, ImmutableDoubleArray.copyOf(history)),
+                        double[].class,
+                        computation)
+                : computation.get();
         return new TaskResult(sums, List.of(new double[0]), Reduction.FILTER_ENERGIES);
     }
 }
