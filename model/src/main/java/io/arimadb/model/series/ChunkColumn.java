@@ -29,16 +29,17 @@ public final class ChunkColumn {
         int laneLength = rowCount / LANE_COUNT;
         double[] tile = new double[WRITE_TILE_LENGTH * LANE_COUNT];
         int[] integers = new int[tile.length];
+        double[] decoded = new double[tile.length];
         for (int step = 0; step < laneLength; step += WRITE_TILE_LENGTH) {
             int stepCount = Math.min(WRITE_TILE_LENGTH, laneLength - step);
             for (int lane = 0; lane < LANE_COUNT; lane++) {
                 spreadLane(values, lane * laneLength + step, stepCount, tile, lane);
             }
-            writeElements(tile, stepCount * LANE_COUNT, integers, step * LANE_COUNT);
+            writeElements(tile, stepCount * LANE_COUNT, integers, decoded, step * LANE_COUNT);
         }
         int tailIndex = laneLength * LANE_COUNT;
         System.arraycopy(values, tailIndex, tile, 0, rowCount - tailIndex);
-        writeElements(tile, rowCount - tailIndex, integers, tailIndex);
+        writeElements(tile, rowCount - tailIndex, integers, decoded, tailIndex);
     }
 
     /** Views {@code elements}, which are interleaved already. */
@@ -95,16 +96,20 @@ public final class ChunkColumn {
         return values;
     }
 
-    private void writeElements(double[] elements, int count, int[] integers, long firstElement) {
+    private void writeElements(double[] elements, int count, int[] integers, double[] decoded, long firstElement) {
         if (packing == null) {
             MemorySegment.copy(elements, 0, segment, JAVA_DOUBLE_UNALIGNED, firstElement * Double.BYTES, count);
             return;
         }
         packing.encodeValues(elements, 0, count, integers);
-        for (int i = 0; i < count && writtenExceptionCount < packing.getExceptionCount(); i++) {
-            if (!packing.reproduces(integers[i], elements[i])) {
-                exceptions.setEntry(writtenExceptionCount++, firstElement + i, elements[i]);
-            }
+        if (writtenExceptionCount < packing.getExceptionCount()) {
+            packing.visitExceptions(
+                    elements,
+                    0,
+                    count,
+                    integers,
+                    decoded,
+                    i -> exceptions.setEntry(writtenExceptionCount++, firstElement + i, elements[i]));
         }
         // An odd count ends the column, whose padding must not keep the bytes of an earlier allocation.
         int paddedCount = count + count % 2;

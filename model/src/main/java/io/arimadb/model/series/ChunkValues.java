@@ -1,4 +1,6 @@
 package io.arimadb.model.series;
+import java.nio.ByteOrder;
+import java.lang.foreign.ValueLayout;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
@@ -30,6 +32,10 @@ public final class ChunkValues {
     public static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() <= LANE_COUNT
             ? DoubleVector.SPECIES_PREFERRED
             : DoubleVector.SPECIES_512;
+
+    /** The mask's codes of one step, with lane 0 in the lowest byte. */
+    private static final ValueLayout.OfLong STEP_CODES =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final List<ChunkColumn> columns;
     private final MemorySegment mask;
@@ -164,7 +170,11 @@ public final class ChunkValues {
         Objects.checkFromIndexSize(firstIndex, count, rowCount);
         byte[] codes = new byte[count];
         int laneLength = getLaneLength();
-        for (int index = 0; index < count && hasMask(); ) {
+        boolean readsAllLanes = count == rowCount && hasMask();
+        if (readsAllLanes) {
+            copyLaneCodes(codes);
+        }
+        for (int index = readsAllLanes ? laneLength * LANE_COUNT : 0; index < count && hasMask(); ) {
             int row = firstIndex + index;
             long element = getElementIndex(row, laneLength);
             int end =
@@ -199,10 +209,28 @@ public final class ChunkValues {
     /** Returns the number of rows that are not readings. */
     public int countFilledRows() {
         int count = 0;
-        for (long element = 0; element < mask.byteSize(); element++) {
+        int stepCount = hasMask() ? getLaneLength() : 0;
+        for (int step = 0; step < stepCount; step++) {
+            // The code of a filled row has exactly one bit.
+            count += Long.bitCount(mask.getAtIndex(STEP_CODES, step));
+        }
+        for (long element = (long) stepCount * LANE_COUNT; element < mask.byteSize(); element++) {
             count += mask.get(JAVA_BYTE, element) == RowMask.READING ? 0 : 1;
         }
         return count;
+    }
+
+    /** Writes the codes of the lanes' filled rows to {@code codes}, in row order. */
+    private void copyLaneCodes(byte[] codes) {
+        int laneLength = getLaneLength();
+        for (int step = 0; step < laneLength; step++) {
+            long stepCodes = mask.getAtIndex(STEP_CODES, step);
+            if (stepCodes != 0) {
+                for (int lane = 0; lane < LANE_COUNT; lane++) {
+                    codes[lane * laneLength + step] = (byte) (stepCodes >>> (lane * Byte.SIZE));
+                }
+            }
+        }
     }
 
     static long getElementIndex(int row, int laneLength) {

@@ -40,7 +40,7 @@ public final class ChunkWriter {
     }
 
     private static ChunkWriter create(SeriesRows rows, boolean packsDecimals) {
-        byte[] mask = rows.countFilledRows() > 0 ? rows.mask() : SeriesRows.NO_MASK;
+        byte[] mask = RowMask.findFilledRow(rows.mask(), 0) < rows.mask().length ? rows.mask() : SeriesRows.NO_MASK;
         return new ChunkWriter(rows.columns(), mask, rows.getRowCount(), packsDecimals);
     }
 
@@ -64,10 +64,8 @@ public final class ChunkWriter {
             offset += ChunkColumn.getByteSize(rowCount, column.packing);
         }
         MemorySegment codes = target.asSlice(offset, mask.length).fill(RowMask.READING);
-        for (int row = 0; row < mask.length; row++) {
-            if (mask[row] != RowMask.READING) {
-                codes.set(JAVA_BYTE, ChunkValues.getElementIndex(row, rowCount / ChunkValues.LANE_COUNT), mask[row]);
-            }
+        for (int row = RowMask.findFilledRow(mask, 0); row < mask.length; row = RowMask.findFilledRow(mask, row + 1)) {
+            codes.set(JAVA_BYTE, ChunkValues.getElementIndex(row, rowCount / ChunkValues.LANE_COUNT), mask[row]);
         }
         return new ChunkValues(List.copyOf(written), codes, rowCount, (_, computation) -> computation.get());
     }

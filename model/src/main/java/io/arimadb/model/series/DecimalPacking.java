@@ -1,4 +1,5 @@
 package io.arimadb.model.series;
+import java.util.function.IntConsumer;
 
 import static io.arimadb.model.series.ChunkValues.SPECIES;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -62,14 +63,31 @@ final class DecimalPacking {
                 : null;
     }
 
-    /** Returns how many of the values of {@link #find} are not {@linkplain #reproduces reproduced}. */
+    /** Returns how many of the values of {@link #find} are not reproduced in every bit. */
     int getExceptionCount() {
         return exceptionCount;
     }
 
-    /** Returns whether {@code integer} stands for every bit of {@code value}. */
-    boolean reproduces(int integer, double value) {
-        return Double.doubleToRawLongBits(decodeValue(integer)) == Double.doubleToRawLongBits(value);
+    /**
+     * Passes each index to {@code consumer} at which {@code integers} does not reproduce every bit of the {@code count} values from {@code
+     * firstIndex} on.
+     *
+     * @param decoded is overwritten
+     */
+    void visitExceptions(
+            double[] values, int firstIndex, int count, int[] integers, double[] decoded, IntConsumer consumer) {
+        for (int i = 0; i < count; i++) {
+            decoded[i] = decodeValue(integers[i]);
+        }
+        // The origin is finite, so a decoded value is never one of the NaNs that this comparison equates.
+        for (int i = 0; i < count; i++) {
+            int offset = Arrays.mismatch(values, firstIndex + i, firstIndex + count, decoded, i, count);
+            if (offset < 0) {
+                return;
+            }
+            i += offset;
+            consumer.accept(i);
+        }
     }
 
     void encodeValues(double[] values, int firstIndex, int count, int[] target) {
@@ -120,15 +138,7 @@ final class DecimalPacking {
         for (int start = 0; start < count; start += integers.length) {
             int length = Math.min(integers.length, count - start);
             encodeValues(values, start, length, integers);
-            for (int i = 0; i < length; i++) {
-                decoded[i] = decodeValue(integers[i]);
-            }
-            // The origin is finite, so a decoded value is never one of the NaNs that this comparison equates.
-            for (int i = 0; i < length; i++) {
-                int offset = Arrays.mismatch(values, start + i, start + length, decoded, i, length);
-                exceptionCount += offset < 0 ? 0 : 1;
-                i += offset < 0 ? length : offset;
-            }
+            visitExceptions(values, start, length, integers, decoded, _ -> exceptionCount++);
         }
         return this;
     }

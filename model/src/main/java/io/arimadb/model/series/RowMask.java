@@ -1,4 +1,7 @@
 package io.arimadb.model.series;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /** The codes of a validity mask, which has one byte for each row. The value of a row without a reading is only an estimate. */
 public final class RowMask {
@@ -10,5 +13,22 @@ public final class RowMask {
     /** A row of a {@linkplain GapRule#isLong long gap}. It stands for no particular time, and the next reading begins a segment. */
     public static final byte LONG_GAP = 2;
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private RowMask() {}
+
+    /** Returns the first row from {@code firstRow} on that is not a reading, or {@code mask.length}. */
+    public static int findFilledRow(byte[] mask, int firstRow) {
+        int row = firstRow;
+        for (; row <= mask.length - Long.BYTES; row += Long.BYTES) {
+            long codes = (long) WORDS.get(mask, row);
+            if (codes != 0) {
+                return row + Long.numberOfTrailingZeros(codes) / Byte.SIZE;
+            }
+        }
+        while (row < mask.length && mask[row] == READING) {
+            row++;
+        }
+        return row;
+    }
 }

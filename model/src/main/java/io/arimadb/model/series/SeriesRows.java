@@ -77,8 +77,8 @@ public record SeriesRows(List<double[]> columns, byte[] mask) {
     /** Returns the number of rows that are not readings. */
     public int countFilledRows() {
         int count = 0;
-        for (byte code : mask) {
-            count += code == RowMask.READING ? 0 : 1;
+        for (int row = RowMask.findFilledRow(mask, 0); row < mask.length; row = RowMask.findFilledRow(mask, row + 1)) {
+            count++;
         }
         return count;
     }

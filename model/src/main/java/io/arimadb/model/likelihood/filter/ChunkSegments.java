@@ -59,15 +59,15 @@ record ChunkSegments(ImmutableIntArray boundaries, int missingCount) {
         byte[] codes = chunk.readMask(0, chunk.getRowCount());
         ImmutableIntArray.Builder boundaries = ImmutableIntArray.builder();
         int missingCount = 0;
-        for (int row = 0; row < codes.length; ) {
+        for (int row = 0; row < codes.length; row++) {
             int firstRow = row;
-            for (; row < codes.length && codes[row] != RowMask.LONG_GAP; row++) {
-                missingCount += codes[row] == RowMask.MISSING ? 1 : 0;
+            row = RowMask.findFilledRow(codes, row);
+            for (; row < codes.length && codes[row] == RowMask.MISSING; row = RowMask.findFilledRow(codes, row + 1)) {
+                missingCount++;
             }
             if (row > firstRow) {
                 boundaries.add(firstRow).add(row);
             }
-            row++;
         }
         return new ChunkSegments(boundaries.build().trimmed(), missingCount);
     }

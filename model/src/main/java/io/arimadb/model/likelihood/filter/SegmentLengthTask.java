@@ -79,6 +79,11 @@ public record SegmentLengthTask() implements ChunkTask {
     }
 
     @Override
+    public boolean isSummary() {
+        return true;
+    }
+
+    @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         return TaskSize.ofDoubles(0, (long) OUTPUT_LENGTH * chunkCount, rowCount / 4);
     }
