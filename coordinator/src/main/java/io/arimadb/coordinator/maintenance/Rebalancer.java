@@ -26,14 +26,11 @@ record Rebalancer(CatalogState state, List<WorkerStatus> workers, Map<Integer, D
 
     /** Returns {@code ranges}, with those that should move marked. */
     List<TableRange> markMovedRanges(List<TableRange> ranges, KeyCodec codec) {
-        List<TableRange> placed = TableRange.sortBySeries(ranges, codec).stream()
-                .filter(range -> range.rowCount() > 0 && range.isPlaced())
-                .toList();
+        List<TableRange> placed = listPlacedRanges(ranges, codec);
         if (placed.size() < MIN_RANGES_PER_WORKER * workers.size()) {
             return ranges;
         }
-        Set<TableRange> moved =
-                Set.copyOf(!codec.isPacked() && isFragmented(placed) ? placed : chooseSurplusRanges(placed));
+        Set<TableRange> moved = Set.copyOf(isFragmented(ranges, codec) ? placed : chooseSurplusRanges(placed));
         return ranges.stream()
                 .map(range -> moved.contains(range) ? range.markAsMoved() : range)
                 .toList();
@@ -43,11 +40,18 @@ record Rebalancer(CatalogState state, List<WorkerStatus> workers, Map<Integer, D
      * The first chunk of each run needs the values before it from another worker. A load in time order leaves runs of one
      * if its blocks happen to match the ranges. The blocks of a table with many series are no chunks.
      */
-    private boolean isFragmented(List<TableRange> placed) {
+    boolean isFragmented(List<TableRange> ranges, KeyCodec codec) {
+        List<TableRange> placed = codec.isPacked() ? List.of() : listPlacedRanges(ranges, codec);
         long runCount = IntStream.range(1, placed.size())
                 .filter(index -> getFirstWorkerId(placed.get(index)) != getFirstWorkerId(placed.get(index - 1)))
                 .count();
         return runCount > Math.max(MAX_RUNS_PER_WORKER * workers.size(), placed.size() / 2);
+    }
+
+    private static List<TableRange> listPlacedRanges(List<TableRange> ranges, KeyCodec codec) {
+        return TableRange.sortBySeries(ranges, codec).stream()
+                .filter(range -> range.rowCount() > 0 && range.isPlaced())
+                .toList();
     }
 
     /** Takes the share of the workers that have under half of theirs from the ends of the others' runs, largest first. */

@@ -85,6 +85,12 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
                         : assignment);
     }
 
+    /** See {@link Rebalancer#isFragmented}. */
+    boolean isFragmented(TableSnapshot table, ClusteringPlanner planner) {
+        return createRebalancer(createPlacement(table, context.listWritableWorkers()))
+                .isFragmented(planner.getRanges(), table.schema().getKeyCodec());
+    }
+
     private Map<Integer, List<TableRange>> assignMovesToAnsweringWorkers(
             RangePlacement targets, ClusteringPlanner planner) {
         if (assignMovedRanges(targets, planner).isEmpty()) {
@@ -301,7 +307,7 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
     }
 
     private static Map<Integer, List<TableRange>> assignMovedRanges(RangePlacement targets, ClusteringPlanner planner) {
-        List<TableRange> ranges = new Rebalancer(targets.state(), targets.workers(), targets.computeShares())
+        List<TableRange> ranges = createRebalancer(targets)
                 .markMovedRanges(planner.getRanges(), targets.table().schema().getKeyCodec());
         List<TableRange> moved = ranges.stream().filter(TableRange::isMoved).toList();
         // Repair would move a range that needs a substitute back to another replica set, and this move would start
@@ -311,6 +317,10 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
                 : ImmutableMap.copyOf(Maps.filterEntries(
                         targets.assignRanges(ranges, moved),
                         entry -> targets.usesReplicaSet(entry.getValue().getFirst(), entry.getKey())));
+    }
+
+    private static Rebalancer createRebalancer(RangePlacement targets) {
+        return new Rebalancer(targets.state(), targets.workers(), targets.computeShares());
     }
 
     private RangePlacement createPlacement(TableSnapshot table, List<WorkerStatus> workers) {

@@ -183,7 +183,7 @@ final class TableCompactor implements AutoCloseable {
                         .flatMap(Function.identity());
         boolean needsClustering =
                 planner.filter(present -> !present.chooseRanges().isEmpty()).isPresent();
-        if (needsClustering && !isRequested && yieldsToSearches(table, planner.orElseThrow())) {
+        if (planner.isPresent() && !isRequested && yieldsToSearches(table, planner.get(), needsClustering)) {
             return false;
         }
         failedClusterings.endDelayIfSpaceGrew(table, context.listWritableWorkers());
@@ -252,9 +252,12 @@ final class TableCompactor implements AutoCloseable {
                 .orElse(-1);
     }
 
-    private boolean yieldsToSearches(TableSnapshot table, ClusteringPlanner planner) {
+    /** A load in time order whose blocks match the ranges, such as a copy of a clustered table, needs no clustering, but all its ranges move. */
+    private boolean yieldsToSearches(TableSnapshot table, ClusteringPlanner planner, boolean needsClustering) {
         if (!clusterer.sortedRanges().hasOpenSeries()
-                || !(table.schema().hasSeriesColumn() || planner.isLoadedInOrder())) {
+                || !(needsClustering
+                        ? table.schema().hasSeriesColumn() || planner.isLoadedInOrder()
+                        : !failedMoves.isDelayed(table) && clusterer.isFragmented(table, planner))) {
             return false;
         }
         long nowNanos = context.ticker().read();

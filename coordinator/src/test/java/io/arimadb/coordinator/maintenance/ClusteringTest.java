@@ -272,6 +272,21 @@ class ClusteringTest extends MaintenanceTestBase {
     }
 
     @Test
+    void moveOfAFragmentedLoadYieldsToSearches() throws IOException {
+        startCluster(4, 1, CHUNK_ROWS);
+        LongStream.range(0, 48).forEach(index -> insertKeys(index * CHUNK_ROWS, (index + 1) * CHUNK_ROWS - 1));
+        assertThat(compactor.compactTable(getTable(), false)).isFalse();
+        advanceClock(LoadTracker.QUIET_PERIOD);
+        Runnable closeAction = clusterer.sortedRanges().openSeries();
+
+        assertThat(clusterer.createPlanner(getTable()).orElseThrow().chooseRanges())
+                .isEmpty();
+        assertThat(compactor.compactTable(getTable(), false)).isFalse();
+        closeAction.run();
+        assertThat(compactor.compactTable(getTable(), false)).isTrue();
+    }
+
+    @Test
     void onlyAnOrderedLoadHasMainBlocks() throws IOException {
         startCluster(2, 1, CHUNK_ROWS);
         List<CountedInterval> intervals = LongStream.range(0, 16)

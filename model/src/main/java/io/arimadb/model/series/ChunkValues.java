@@ -1,6 +1,4 @@
 package io.arimadb.model.series;
-import java.nio.ByteOrder;
-import java.lang.foreign.ValueLayout;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.arimadb.common.BudgetedCache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,5 +1,4 @@
 package io.arimadb.model.series;
-import java.util.function.IntConsumer;
 
 import static io.arimadb.model.series.ChunkValues.SPECIES;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -7,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;

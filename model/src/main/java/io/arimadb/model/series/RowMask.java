@@ -1,7 +1,8 @@
 package io.arimadb.model.series;
-import java.nio.ByteOrder;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** The codes of a validity mask, which has one byte for each row. The value of a row without a reading is only an estimate. */
 public final class RowMask {

@@ -1,9 +1,9 @@
 package io.arimadb.model.summary;
-import com.google.common.primitives.Ints;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
 
+import com.google.common.primitives.Ints;
 import io.arimadb.model.kernel.DifferencedChunk;
 import io.arimadb.model.series.ChunkValues;
 import java.util.Arrays;
@@ -29,7 +29,8 @@ final class CenteredChunk {
     }
 
     /** @param replaced can also give values to the rows that the differencing consumes */
-    CenteredChunk(ChunkValues values, double[] history, Differencing differencing, double center, ReplacedRows replaced) {
+    CenteredChunk(
+            ChunkValues values, double[] history, Differencing differencing, double center, ReplacedRows replaced) {
         this.replaced = replaced;
         differenced = new DifferencedChunk(values, history, differencing.periods());
         endRow = values.getRowCount();

@@ -1,13 +1,13 @@
 package io.arimadb.model.summary;
-import java.util.Optional;
-import io.arimadb.model.series.TaskResult;
 
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.DerivingTask;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;
+import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
+import java.util.Optional;
 
 /** Runs {@code task} on a {@link DifferencedSeries}, which has {@code mean} where {@code differences} has no value. */
 public record DifferenceTask(SegmentDifferences differences, double mean, ChunkTask task) implements DerivingTask {

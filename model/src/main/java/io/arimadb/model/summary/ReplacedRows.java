@@ -40,7 +40,9 @@ final class ReplacedRows {
 
     private void replaceElements(int firstRow, int rowCount, double[] target, int offset, int stride) {
         int found = Arrays.binarySearch(rows, firstRow);
-        for (int index = found >= 0 ? found : ~found; index < rows.length && rows[index] < firstRow + rowCount; index++) {
+        for (int index = found >= 0 ? found : ~found;
+                index < rows.length && rows[index] < firstRow + rowCount;
+                index++) {
             target[offset + (rows[index] - firstRow) * stride] = value;
         }
     }

@@ -1,7 +1,6 @@
 package io.arimadb.model.summary;
-import java.util.stream.IntStream;
-import io.arimadb.model.kernel.DifferencedChunk;
 
+import io.arimadb.model.kernel.DifferencedChunk;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.GapRule;
@@ -13,6 +12,7 @@ import io.arimadb.model.series.TaskSize;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The differences of a filled series that depend on one segment alone. As a task, it gives their sum and their count. */
 public record SegmentDifferences(Differencing differencing, GapRule rule) implements ChunkTask {

@@ -1,5 +1,4 @@
 package io.arimadb.model.summary;
-import java.util.function.Supplier;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
@@ -15,6 +14,7 @@ import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -33,10 +33,8 @@ class DifferencedSeriesTest {
 
         double[] actual = series.readValues(0, rows.getRowCount());
         double mean = actual[0];
-        double expectedMean = DoubleStream.of(expected)
-                .filter(Double::isFinite)
-                .average()
-                .orElseThrow();
+        double expectedMean =
+                DoubleStream.of(expected).filter(Double::isFinite).average().orElseThrow();
         assertThat(mean).isCloseTo(expectedMean, within(1e-12));
         Arrays.setAll(expected, row -> Double.isNaN(expected[row]) ? mean : expected[row]);
         assertThat(Arrays.mismatch(actual, expected)).isEqualTo(-1);
