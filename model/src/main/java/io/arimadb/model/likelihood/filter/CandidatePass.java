@@ -47,7 +47,8 @@ final class CandidatePass {
                         listWindows(),
                         task.mode() != Mode.TRANSFER,
                         task.seriesRowCount(),
-                        derivatives))
+                        derivatives,
+                        task.version()))
                 : Optional.empty();
     }
 

@@ -43,6 +43,9 @@ public final class ChunkedFilter implements Likelihood {
     /** The overlaps of shorter chunks would cost more than the scan's further pass, unless there are few rows in all of them. */
     private static final int MIN_CHUNK_ROWS_PER_HISTORY_ROW = 16;
 
+    /** The same limit where the sparse solver spreads a history over all {@link HistoryLanes}. Such an overlap adds a quarter to a pass. */
+    private static final int MIN_CHUNK_ROWS_PER_SPREAD_HISTORY_ROW = 8;
+
     private static final int MAX_NEGLIGIBLE_HISTORY_ROW_COUNT = 1 << 16;
 
     private final ChunkedSeries series;
@@ -151,16 +154,16 @@ public final class ChunkedFilter implements Likelihood {
 
     private boolean allowsHistory(int historyLength) {
         long historyRowCount = (long) historyLength * series.getChunkCount();
-        int maxLength =
-                version.isAtLeast(EstimatorVersion.THIRD) ? Ints.max(HISTORY_LENGTHS) : MAX_SECOND_HISTORY_LENGTH;
+        boolean isThird = version.isAtLeast(EstimatorVersion.THIRD);
+        int maxLength = isThird ? Ints.max(HISTORY_LENGTHS) : MAX_SECOND_HISTORY_LENGTH;
+        int minRowRatio = isThird && SparseBatch.supportsShape(shape)
+                ? MIN_CHUNK_ROWS_PER_SPREAD_HISTORY_ROW
+                : MIN_CHUNK_ROWS_PER_HISTORY_ROW;
         return seedsStates
                 && historyLength <= maxLength
                 && historyLength > failedHistoryLength
                 && historyLength >= Math.min(maxLength, RETRY_LENGTH_FACTOR * failedHistoryLength)
-                && historyRowCount
-                        <= Math.max(
-                                MAX_NEGLIGIBLE_HISTORY_ROW_COUNT,
-                                series.getRowCount() / MIN_CHUNK_ROWS_PER_HISTORY_ROW);
+                && historyRowCount <= Math.max(MAX_NEGLIGIBLE_HISTORY_ROW_COUNT, series.getRowCount() / minRowRatio);
     }
 
     private List<LikelihoodSums> runSeededPass(

@@ -14,7 +14,9 @@ record RowDerivatives(FilterModel model, ChunkVector target, int sign) {
     /** {@code outputs} has {@code u} from {@link BlockSweep#addSums}. */
     void addBlock(Block block, double[] outputs) {
         int stepCount = block.endStep() - block.firstStep();
-        boolean hasAllLanes = block.pieces().size() == LANE_COUNT && block.endStep() <= target.getLaneLength();
+        boolean hasAllLanes = block.pieces().size() == LANE_COUNT
+                && block.firstStep() >= 0
+                && block.endStep() <= target.getLaneLength();
         for (int lag = 0; lag <= model.shape.arLag(); lag++) {
             double weight = lag == 0 ? sign : -sign * model.expanded.getArWeights()[lag - 1].hi();
             if (hasAllLanes) {

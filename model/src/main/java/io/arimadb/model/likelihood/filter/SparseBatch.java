@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
+import com.google.common.collect.Multimaps;
 import io.arimadb.common.Blocking;
 import io.arimadb.model.kernel.DifferencedChunk;
 import io.arimadb.model.likelihood.filter.BlockSweep.Tile;
@@ -57,7 +58,7 @@ final class SparseBatch {
     private final List<Integer> differencePeriods;
     private final Optional<MissingRows> missing;
     private final List<Request> requests = new ArrayList<>();
-    private final Map<List<Range>, WindowLayout> layouts = new HashMap<>();
+    private final Map<WindowLayout.Key, WindowLayout> layouts = new HashMap<>();
     private int maxTapeLength;
 
     private SparseBatch(ChunkValues chunk, Request first) {
@@ -161,8 +162,9 @@ final class SparseBatch {
             if (ranges.size() > budgetRowCount / MIN_ROWS_PER_RANGE) {
                 return List.of();
             }
-            WindowLayout layout =
-                    layouts.computeIfAbsent(ranges, _ -> new WindowLayout(ranges, missingRows, chunk.getRowCount()));
+            WindowLayout layout = layouts.computeIfAbsent(
+                    new WindowLayout.Key(ranges, request.version()),
+                    key -> new WindowLayout(key, missingRows, chunk.getRowCount()));
             windowLayouts.add(layout);
             for (int index = 0; index < ranges.size(); index++) {
                 tapeLength = Math.max(tapeLength, layout.getPlan(index, basis).getTapeLength(basis.size));
@@ -191,21 +193,30 @@ final class SparseBatch {
                 .flatMap(evaluation -> evaluation.getWindows().stream())
                 .toList();
         int blockLength = WindowLayout.chooseBlockLength(chunk.getRowCount());
-        int endStep = chunk.getRowCount() - (LANE_COUNT - 1) * chunk.getLaneLength();
         DifferencedChunk differences = new DifferencedChunk(chunk, input.history(), differencePeriods);
         double[] values = new double[blockLength * LANE_COUNT];
         double[] signals = new double[(blockLength + PaddedMatrices.WIDTH) * LANE_COUNT];
-        for (int step = windows.stream()
-                        .mapToInt(SparseWindow::getFirstStep)
-                        .min()
-                        .orElse(endStep);
-                step < endStep; ) {
+        Multimaps.index(windows, SparseWindow::getHistoryLanes).asMap().forEach((lanes, sharingWindows) -> {
+            for (Tile tile : listTiles(-lanes.length(), 0, values, signals)) {
+                lanes.readSteps(differences, tile.firstStep(), tile.endStep() - tile.firstStep(), values);
+                sharingWindows.forEach(window -> sweep.accept(window, tile));
+            }
+        });
+        int endStep = windows.isEmpty() ? 0 : chunk.getRowCount() - (LANE_COUNT - 1) * chunk.getLaneLength();
+        for (Tile tile : listTiles(0, endStep, values, signals)) {
             Blocking.checkInterrupted();
-            Tile tile = new Tile(
-                    step, Math.min(endStep, (Math.floorDiv(step, blockLength) + 1) * blockLength), values, signals);
-            differences.readSteps(step, tile.endStep() - step, values);
+            differences.readSteps(tile.firstStep(), tile.endStep() - tile.firstStep(), values);
             windows.forEach(window -> sweep.accept(window, tile));
-            step = tile.endStep();
         }
+    }
+
+    private List<Tile> listTiles(int firstStep, int endStep, double[] values, double[] signals) {
+        int blockLength = WindowLayout.chooseBlockLength(chunk.getRowCount());
+        List<Tile> tiles = new ArrayList<>();
+        for (int step = firstStep; step < endStep; step = tiles.getLast().endStep()) {
+            tiles.add(new Tile(
+                    step, Math.min(endStep, (Math.floorDiv(step, blockLength) + 1) * blockLength), values, signals));
+        }
+        return tiles;
     }
 }

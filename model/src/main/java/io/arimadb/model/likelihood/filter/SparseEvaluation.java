@@ -1,5 +1,6 @@
 package io.arimadb.model.likelihood.filter;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.series.ChunkVector;
 import io.arimadb.model.series.TaskInput;
@@ -35,7 +36,8 @@ final class SparseEvaluation {
             List<SparseWindow.Request> windows,
             boolean needsSums,
             long seriesRowCount,
-            @Nullable ChunkVector derivatives) {}
+            @Nullable ChunkVector derivatives,
+            EstimatorVersion version) {}
 
     /**
      * @param transfers one for each window

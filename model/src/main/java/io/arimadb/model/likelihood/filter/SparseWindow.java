@@ -81,9 +81,9 @@ final class SparseWindow {
         return getValueCount(layout) + (long) PieceBoundaries.DOUBLE_COUNT * layout.getPieceCount();
     }
 
-    /** Returns a step before which the sweeps need no rows. */
-    int getFirstStep() {
-        return request.firstRow;
+    /** Returns the lanes of the tiles at negative steps. */
+    HistoryLanes getHistoryLanes() {
+        return layout.history;
     }
 
     /** Takes the next tile of the first sweep. */

@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import com.google.common.primitives.Ints;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import java.util.TreeSet;
 
 /**
  * Cuts consecutive rows of a chunk and of its history into the units of a {@link SparseWindow}. A <i>range</i> has the rows of one segment after its
- * lag rows. A <i>block</i> is consecutive steps of all lanes, and a <i>piece</i> is one lane of a block. Lane 0 has the history at negative steps, and
+ * lag rows. A <i>block</i> is consecutive steps of all lanes, and a <i>piece</i> is one lane of a block. {@link HistoryLanes} have the negative steps, and
  * the last lane continues with the chunk's remaining rows. Rows count from the chunk's first. Not thread-safe.
  */
 final class WindowLayout {
@@ -33,6 +34,9 @@ final class WindowLayout {
 
     record Block(int firstStep, int endStep, List<Piece> pieces) {}
 
+    /** What determines a layout of a given chunk. */
+    record Key(List<Range> ranges, EstimatorVersion version) {}
+
     private record PlanKey(int rangeIndex, int size, int maxJumpLength) {}
 
     final int[] missingRows;
@@ -43,17 +47,21 @@ final class WindowLayout {
     final List<Block> blocks = new ArrayList<>();
 
     final int blockLength;
+    final HistoryLanes history;
 
     private final int laneLength;
     private final Map<PlanKey, EventPlan> plans = new HashMap<>();
     private int pieceCount;
 
-    WindowLayout(List<Range> ranges, MissingRows missing, int chunkRowCount) {
-        this.ranges = ranges;
+    WindowLayout(Key key, MissingRows missing, int chunkRowCount) {
+        ranges = key.ranges;
+        history = HistoryLanes.cover(
+                ranges.isEmpty() ? 0 : ranges.getFirst().firstRow,
+                key.version.isAtLeast(EstimatorVersion.THIRD) ? LANE_COUNT : 1);
         missingRows = missing.rows();
         laneLength = chunkRowCount / LANE_COUNT;
         blockLength = chooseBlockLength(chunkRowCount);
-        NavigableSet<Integer> cuts = new TreeSet<>(List.of(0, laneLength));
+        NavigableSet<Integer> cuts = new TreeSet<>(List.of(-history.length(), 0, laneLength));
         for (Range range : ranges) {
             cuts.add(getStep(range.firstRow));
             cuts.add(getStep(range.endRow));
@@ -127,10 +135,10 @@ final class WindowLayout {
     }
 
     private int getLane(int row) {
-        return row < 0 ? 0 : row < LANE_COUNT * laneLength ? row / laneLength : LANE_COUNT - 1;
+        return row < 0 ? history.getLane(row) : row < LANE_COUNT * laneLength ? row / laneLength : LANE_COUNT - 1;
     }
 
     private int getStep(int row) {
-        return row - getLane(row) * laneLength;
+        return row < 0 ? history.getStep(row) : row - getLane(row) * laneLength;
     }
 }

@@ -16,6 +16,7 @@ import io.arimadb.model.likelihood.filter.FilterKernel.Operation;
 import io.arimadb.model.likelihood.filter.FilterShape.Tier;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;
@@ -82,6 +83,18 @@ class ChunkedFilterTest {
         FitOptions secondVersion = FitOptions.DEFAULT.withVersion(EstimatorVersion.SECOND);
         assertSumsMatch(createFilter(testCase, 2, secondVersion).evaluate(testCase.coefficients()), expected, 1e-9);
         assertThat(passMismatches).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 17003", "2, 19700", "11, 9001"})
+    void historyLanesMayStartAtAnyRowAndContainLongGaps(int chunkCount, int longGapRow) {
+        FilterCase testCase =
+                FilterCase.simulate("(2,1,1)", "0.5 -0.3 -0.98", 40_013).withGaps(0.01, 2);
+        testCase =
+                testCase.withGap(longGapRow, GapRule.of(testCase.spec().order()).maxShortLength() + 1);
+
+        assertSumsMatch(evaluate(testCase, chunkCount, true), testCase.computeSums(Precision.DOUBLE), 1e-10);
+        assertThat(passMismatches).hasSize(1);
     }
 
     @ParameterizedTest
