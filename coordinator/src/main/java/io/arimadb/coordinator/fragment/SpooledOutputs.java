@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class SpooledOutputs implements FragmentOutput {
     /** By task and then by partition. It remains when an output is lost. */
     private final long[] @Nullable [] partitionBytes;
 
+    /** By task. They remain too, since a reader may continue in the recomputed output at a byte offset. */
+    private final @Nullable Integer[] checksums;
+
     private final long[] partitionHeapBytes;
     private long maxInputBytes = Long.MAX_VALUE;
 
@@ -37,6 +41,7 @@ final class SpooledOutputs implements FragmentOutput {
         workerIds = new int[taskCount];
         outputIds = new long[taskCount];
         partitionBytes = new long[taskCount][];
+        checksums = new Integer[taskCount];
         partitionHeapBytes = new long[message.getPartitionCount()];
     }
 
@@ -53,10 +58,14 @@ final class SpooledOutputs implements FragmentOutput {
     @Override
     public void acceptResult(int taskIndex, int workerId, FragmentTaskResult result) {
         long[] byteCounts = Longs.toArray(result.getPartitionBytesList());
+        if (result.hasOutputChecksum() && checksums[taskIndex] == null) {
+            checksums[taskIndex] = result.getOutputChecksum();
+        }
         if (partitionBytes[taskIndex] == null) {
             partitionBytes[taskIndex] = byteCounts;
             Arrays.setAll(partitionHeapBytes, index -> partitionHeapBytes[index] + result.getPartitionHeapBytes(index));
-        } else if (!Arrays.equals(partitionBytes[taskIndex], byteCounts)) {
+        } else if (!Arrays.equals(partitionBytes[taskIndex], byteCounts)
+                || (result.hasOutputChecksum() && !Objects.equals(checksums[taskIndex], result.getOutputChecksum()))) {
             throw new ArimadbException(
                     ErrorCode.INTERNAL_ERROR,
                     "workers %d and %d computed different rows for one part of a statement; run the same JDK on all nodes"

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link SpoolOutput}: the rows, partitioned by the hash of their keys and otherwise in their order. */
@@ -34,6 +35,7 @@ final class PartitionedOutput implements TaskOutput {
     private final List<Spool.Extent> extents = new ArrayList<>();
     private final long[] partitionBytes;
     private final long[] partitionHeapBytes;
+    private final CRC32C checksum = new CRC32C();
     private @Nullable Spool spool;
 
     PartitionedOutput(SpoolStore spools, SpoolOutput message) {
@@ -84,6 +86,7 @@ final class PartitionedOutput implements TaskOutput {
                 VectorBatch frameBatch = batch.selectRows(frameRows, frameRows.length);
                 byte[] frame = codec.encodeFrame(frameBatch);
                 frames.add(Map.entry(partition, frame));
+                checksum.update(frame);
                 partitionBytes[partition] += frame.length;
                 partitionHeapBytes[partition] += frameBatch.estimateBytes();
             }
@@ -119,6 +122,7 @@ final class PartitionedOutput implements TaskOutput {
                 .setOutputId(spool == null ? 0 : spool.addOutput(extents))
                 .addAllPartitionBytes(Longs.asList(partitionBytes))
                 .addAllPartitionHeapBytes(Longs.asList(partitionHeapBytes))
+                .setOutputChecksum((int) checksum.getValue())
                 .build();
     }
 }
