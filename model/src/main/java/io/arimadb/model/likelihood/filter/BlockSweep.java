@@ -6,15 +6,12 @@ import static io.arimadb.model.likelihood.filter.PieceBoundaries.END_SCORE;
 import static io.arimadb.model.likelihood.filter.PieceBoundaries.END_STATE;
 import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_SCORE;
 import static io.arimadb.model.likelihood.filter.PieceBoundaries.START_STATE;
-import static io.arimadb.model.likelihood.filter.PieceBoundaries.getIndex;
-import static io.arimadb.model.likelihood.filter.ResidualBasis.MAX_SIZE;
 import static io.arimadb.model.likelihood.filter.SweepLoop.AR_SUMS;
 import static io.arimadb.model.likelihood.filter.SweepLoop.MA_SUMS;
 import static io.arimadb.model.likelihood.filter.SweepLoop.OUTPUT_SUM;
 import static io.arimadb.model.likelihood.filter.SweepLoop.SQUARE_SUM;
 import static io.arimadb.model.likelihood.filter.SweepLoop.STATE_ROW_COUNT;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
-import static java.lang.Math.fma;
 
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.ExpandedModel;
@@ -37,7 +34,13 @@ final class BlockSweep {
     private final int p;
     private final int q;
     private final double[] arWeights;
-    private final double[] integratedArWeights;
+    private final GapSignals gaps;
+    private final BlockEdges edges = new BlockEdges();
+
+    // The transposes of those of the basis. Its two other conversions are the transposes of each other.
+    private final double[] residualsToState;
+    private final double[] scoreToOutputs;
+
     private final SweepKernel forward;
     private final SweepKernel forwardWithInputs;
     private final SweepKernel backward;
@@ -50,9 +53,6 @@ final class BlockSweep {
     /** The indexes in {@link #sums} that the model's coefficients need. */
     private final int[] sumIndexes;
 
-    private final double[] correctionSums = new double[MAX_SIZE];
-    private final double[] vector = new double[WIDTH];
-    private final double[] boundary = new double[WIDTH];
     private double maxSquaredError;
 
     /**
@@ -68,7 +68,9 @@ final class BlockSweep {
         p = model.getOrder().getArLag();
         q = model.getOrder().getMaLag();
         arWeights = PaddedMatrices.fromVector(model.getArWeights());
-        integratedArWeights = PaddedMatrices.fromVector(model.getIntegratedArWeights());
+        gaps = new GapSignals(model, missingRows);
+        residualsToState = PaddedMatrices.transpose(basis.residualsToState);
+        scoreToOutputs = PaddedMatrices.transpose(basis.scoreToOutputs);
         forward = new SweepKernel(Operation.FORWARD, model);
         forwardWithInputs = new SweepKernel(Operation.FORWARD_WITH_INPUTS, model);
         backward = new SweepKernel(Operation.BACKWARD, model);
@@ -84,20 +86,14 @@ final class BlockSweep {
         double[] signals = tile.signals;
         int length = block.endStep() - block.firstStep();
         computeOwnResiduals(tile, block);
-        for (Piece piece : block.pieces()) {
-            readLane(signals, length, piece, basis.residualsToState);
-            System.arraycopy(boundary, 0, boundaries, getIndex(piece, END_STATE), WIDTH);
-        }
+        edges.readSteps(signals, length, residualsToState).storeVectors(block.pieces(), boundaries, END_STATE);
         Arrays.fill(signals, length * LANE_COUNT, (length + WIDTH) * LANE_COUNT, 0);
         if (q > 0) {
             backward.runSteps(ZERO, 0, signals, loopState, 0, length);
         }
+        edges.readSteps(signals, 0, basis.stateToInputs).storeVectors(block.pieces(), boundaries, START_SCORE);
         for (Piece piece : block.pieces()) {
-            readLane(signals, 0, piece, basis.outputsToScore);
-            System.arraycopy(boundary, 0, boundaries, getIndex(piece, START_SCORE), WIDTH);
-            for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
-                scores[index] = computeScore(signals, getElement(piece, index));
-            }
+            gaps.computeScores(signals, piece, scores);
         }
     }
 
@@ -107,21 +103,20 @@ final class BlockSweep {
         int length = block.endStep() - block.firstStep();
         GapSpans spans = GapSpans.of(block, missingRows);
         clearInputs(signals, spans);
+        edges.loadVectors(block.pieces(), boundaries, START_STATE).writeSteps(signals, 0, basis.outputsToScore);
         for (Piece piece : block.pieces()) {
-            writeLane(signals, 0, piece, boundaries, START_STATE, basis.stateToInputs);
-            addCorrections(signals, piece, corrections);
+            gaps.addCorrections(signals, piece, corrections);
         }
         computeCorrectedResiduals(tile, block, spans);
-        for (Piece piece : block.pieces()) {
-            readLane(signals, length, piece, basis.residualsToState);
-            compareBoundary(boundaries, getIndex(piece, END_STATE));
-            writeLane(signals, length, piece, boundaries, END_SCORE, basis.scoreToOutputs);
-        }
+        recordError(edges.readSteps(signals, length, residualsToState)
+                .computeMaxSquaredError(block.pieces(), boundaries, END_STATE));
+        edges.loadVectors(block.pieces(), boundaries, END_SCORE).writeSteps(signals, length, scoreToOutputs);
         backwardSums.runSteps(tile.values, getValueOffset(tile, block), signals, loopState, 0, length);
+        recordError(edges.readSteps(signals, 0, basis.stateToInputs)
+                .computeMaxSquaredError(block.pieces(), boundaries, START_SCORE));
+        // The scores of the corrected rows must be 0.
         for (Piece piece : block.pieces()) {
-            readLane(signals, 0, piece, basis.outputsToScore);
-            compareBoundary(boundaries, getIndex(piece, START_SCORE));
-            addCorrectionSums(signals, piece, corrections);
+            recordError(gaps.addCorrectionSums(signals, piece, corrections) / basis.variance);
         }
         for (int i : sumIndexes) {
             double sum = 0;
@@ -146,7 +141,7 @@ final class BlockSweep {
         DD arGain = DD.ONE;
         for (int i = 0; i < gradient.byAr.length; i++) {
             arGain = arGain.subtract(arWeights[i]);
-            gradient.byIntegratedAr[i] = gradient.byIntegratedAr[i].subtract(2 * correctionSums[i]);
+            gradient.byIntegratedAr[i] = gradient.byIntegratedAr[i].subtract(2 * gaps.getCorrectionSum(i));
             if (i < p) {
                 gradient.byAr[i] = gradient.byAr[i].subtract(sums[AR_SUMS + i].multiply(2));
             }
@@ -167,62 +162,8 @@ final class BlockSweep {
         }
     }
 
-    private int getElement(Piece piece, int missingIndex) {
-        return (missingRows[missingIndex] - piece.firstRow()) * LANE_COUNT + piece.lane();
-    }
-
-    private double computeScore(double[] signals, int element) {
-        double score = signals[element];
-        for (int i = 0; i < MAX_SIZE; i++) {
-            score = fma(-integratedArWeights[i], signals[element + (i + 1) * LANE_COUNT], score);
-        }
-        return score;
-    }
-
-    private void addCorrections(double[] signals, Piece piece, double[] corrections) {
-        for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
-            int element = getElement(piece, index);
-            double correction = corrections[index];
-            signals[element] += correction;
-            for (int i = 0; i < MAX_SIZE; i++) {
-                signals[element + (i + 1) * LANE_COUNT] -= integratedArWeights[i] * correction;
-            }
-        }
-    }
-
-    /** The scores of the corrected rows must be 0. */
-    private void addCorrectionSums(double[] signals, Piece piece, double[] corrections) {
-        double squaredScore = 0;
-        for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
-            int element = getElement(piece, index);
-            double score = computeScore(signals, element);
-            squaredScore = fma(score, score, squaredScore);
-            for (int i = 0; i < MAX_SIZE; i++) {
-                correctionSums[i] = fma(corrections[index], signals[element + (i + 1) * LANE_COUNT], correctionSums[i]);
-            }
-        }
-        maxSquaredError = Math.max(maxSquaredError, squaredScore / basis.variance);
-    }
-
-    private void compareBoundary(double[] boundaries, int expectedIndex) {
-        PaddedMatrices.addMultiple(boundary, 0, -1, boundaries, expectedIndex);
-        maxSquaredError = Math.max(maxSquaredError, PaddedMatrices.computeDot(boundary, 0, boundary));
-    }
-
-    /** Writes the {@link #boundary}. */
-    private void readLane(double[] signals, int firstStep, Piece piece, double[] conversion) {
-        for (int i = 0; i < WIDTH; i++) {
-            vector[i] = signals[(firstStep + i) * LANE_COUNT + piece.lane()];
-        }
-        PaddedMatrices.multiplyAdd(vector, 1, conversion, ZERO, boundary);
-    }
-
-    private void writeLane(
-            double[] signals, int firstStep, Piece piece, double[] boundaries, int offset, double[] conversion) {
-        PaddedMatrices.multiplyAdd(boundaries, getIndex(piece, offset), 1, conversion, ZERO, 0, vector);
-        for (int i = 0; i < WIDTH; i++) {
-            signals[(firstStep + i) * LANE_COUNT + piece.lane()] = vector[i];
-        }
+    private void recordError(double squaredError) {
+        maxSquaredError = Math.max(maxSquaredError, squaredError);
     }
 
     /** Writes the residuals of the block by itself to the signals. Without MA terms, only those near gaps have an effect on the scores. */

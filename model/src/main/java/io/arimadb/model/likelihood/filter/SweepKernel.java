@@ -9,9 +9,11 @@ import io.arimadb.model.kernel.LoopCompiler;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.filter.SweepLoop.Key;
 import io.arimadb.model.likelihood.filter.SweepLoop.Operation;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one {@link Operation} of a model on all lanes. Until the loop of its order is compiled, it runs that of the largest order, which gives the same
@@ -25,8 +27,15 @@ final class SweepKernel {
     private static final Map<Key, TieredLoop<Key, SweepLoop>> LOOPS = new ConcurrentHashMap<>();
     private static final Map<Key, SweepLoop> GENERAL_LOOPS = new ConcurrentHashMap<>();
 
+    /** Those that take most steps come first. */
+    private static final List<Operation> COMPILATION_ORDER =
+            List.of(Operation.BACKWARD, Operation.FORWARD, Operation.BACKWARD_SUMS, Operation.FORWARD_WITH_INPUTS);
+
     private final double[] weights = new double[SweepLoop.WEIGHT_COUNT];
-    private final TieredLoop<Key, SweepLoop> tiered;
+    private final SweepLoop loop;
+    private final int laneCount;
+    /** The loop of the order, if it is not compiled. */
+    private final @Nullable TieredLoop<Key, SweepLoop> pending;
 
     SweepKernel(Operation operation, ExpandedModel model) {
         int p = model.getOrder().getArLag();
@@ -38,7 +47,12 @@ final class SweepKernel {
             weights[SweepLoop.MA_WEIGHTS + i] = -model.getMaWeights()[i].hi();
         }
         weights[SweepLoop.MEAN_WEIGHT] = model.getMean().hi();
-        tiered = getLoop(Key.of(operation, p, q, model.hasMean()));
+        TieredLoop<Key, SweepLoop> tiered = getLoop(Key.of(operation, p, q, model.hasMean()));
+        SweepLoop compiled = tiered.getCompiled();
+        Key key = compiled == null ? getGeneralKey(operation) : tiered.key;
+        loop = compiled == null ? getGeneralLoop(key) : compiled;
+        laneCount = key.getLaneCount();
+        pending = compiled == null ? tiered : null;
     }
 
     /** Compiles the general loops, and then those of all orders with or without a mean. {@code idleWait} is called before each loop. */
@@ -47,7 +61,7 @@ final class SweepKernel {
             idleWait.waitUntilIdle();
             LoopCompiler.awaitCompilation(bindToZeros(getGeneralLoop(getGeneralKey(operation))), MAX_ROUND_COUNT);
         }
-        for (Operation operation : Operation.values()) {
+        for (Operation operation : COMPILATION_ORDER) {
             for (int q = operation == Operation.BACKWARD ? 1 : 0; q <= MAX_Q; q++) {
                 for (int p = 0; p <= MAX_P; p++) {
                     idleWait.waitUntilIdle();
@@ -59,14 +73,9 @@ final class SweepKernel {
 
     /** Runs the steps of {@code signals} from {@code firstStep} up to {@code endStep}, of which there is at least one. See {@link SweepLoop#runSteps}. */
     void runSteps(double[] values, int valueOffset, double[] signals, double[] state, int firstStep, int endStep) {
-        Key key = tiered.key;
-        SweepLoop loop = tiered.getCompiled();
-        if (loop == null) {
-            tiered.countFallbackSteps(endStep - firstStep, COMPILATION_STEP_COUNT);
-            key = getGeneralKey(key.operation());
-            loop = getGeneralLoop(key);
+        if (pending != null) {
+            pending.countFallbackSteps(endStep - firstStep, COMPILATION_STEP_COUNT);
         }
-        int laneCount = key.getLaneCount();
         for (int lane = 0; lane < LANE_COUNT; lane += laneCount) {
             loop.runSteps(
                     weights,

@@ -134,7 +134,7 @@ final class SweepLoopGenerator {
                 emitProducts(emitValue(lane), outputs, arSums);
             }
             for (int sum : outputSum) {
-                code.aload(emitCall(ADD, sum, output)).astore(sum);
+                code.aload(emitCall(ADD, output, sum)).astore(sum);
             }
             emitShift(outputs, output);
         };
@@ -214,6 +214,10 @@ final class SweepLoopGenerator {
         return storeVector();
     }
 
+    /**
+     * The first operand must not be carried from the previous step. C2 knows no exact class for such a receiver, and may keep a virtual call, for which
+     * every step allocates.
+     */
     private int emitCall(Operator operator, int... operands) {
         for (int operand : operands) {
             code.aload(operand);
