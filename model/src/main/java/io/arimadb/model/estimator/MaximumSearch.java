@@ -1,6 +1,5 @@
 package io.arimadb.model.estimator;
 
-import com.google.common.collect.Maps;
 import io.arimadb.common.Memo;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
@@ -34,6 +33,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Chooses the local maximum of a likelihood. The first run starts at the CSS minimum of the {@link StartSeries}. The result is a function
@@ -42,12 +43,6 @@ import java.util.function.BiFunction;
  * <p>An instance serves one search on the same chunks. Thread-safe.
  */
 final class MaximumSearch {
-    /** The first rows alone can change a difference between two log-likelihoods by about this much. */
-    private static final double MIN_MISLEADING_GAIN = 10;
-
-    /** The gaps are assumed to change a nested order's log-likelihood by at most this multiple of what they change that of the order. */
-    private static final double MAX_GAP_EFFECT_RATIO = 4;
-
     /**
      * The end of the best run.
      *
@@ -115,18 +110,35 @@ final class MaximumSearch {
         StartSeries starts = StartSeries.of(series, order, options.version());
         SummaryLevels levels = starts.createLevels(spec);
         Start zero = Start.ofZero(spec.getCoefficientCount());
-        Plan plan = series.getRowCount() < SeriesChecks.getRequiredRowCount(spec)
+        Function<Order, Plan> plans = nested -> series.getRowCount() < SeriesChecks.getRequiredRowCount(spec)
                 ? new Plan(new Starts(List.of(zero), null), Map.of(), Map.of())
-                : getStartEstimator(starts, spec).explorePlan(starts.rows(), starts.convertOrder(order));
+                : getStartEstimator(starts, spec).explorePlan(starts.rows(), starts.convertOrder(nested));
+        Plan plan = plans.apply(order);
         listener.onPhase(FitPhase.ITERATING);
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> factory.apply(order, passes), series, order, levels.getTransform(), options, listener);
         Start first = plan.starts().candidates().getFirst();
         boolean acceptsEstimate =
                 series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
-        Result best = iterateFrom(first, iteration, levels, acceptsEstimate);
+        NestedComparison comparison = new NestedComparison(order, starts, plan, plans);
+        Map<Order, SampledMaximum> sampled = Map.of();
+        if (hasHessiansOfSeries && !acceptsEstimate && isLong(series.getRowCount())) {
+            sampled = FilledMinimum.of(order, levels, first)
+                    .map(own -> SampledMaximum.findAll(
+                            series,
+                            Stream.concat(Stream.of(own), comparison.excludeConvexRegion(own, options).stream())
+                                    .toList()))
+                    .orElse(Map.of());
+        }
+        Result best = sampled.containsKey(order)
+                ? iteration.maximizeFromMinimum(
+                        sampled.get(order).point(),
+                        levels.getHessianSource(first),
+                        false,
+                        predictsFailure(first, levels))
+                : iterateFrom(first, iteration, levels, acceptsEstimate);
         Map<Order, Integer> passCounts = new HashMap<>();
-        for (Order nested : listCompetingOrders(order, starts, plan, best)) {
+        for (Order nested : listCompetingOrders(order, starts, first, best, comparison, sampled)) {
             Maximum maximum = findMaximum(series, nested, FitListener.NONE, factory);
             passCounts.putAll(maximum.passCounts);
             if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
@@ -151,40 +163,34 @@ final class MaximumSearch {
                         new CssEstimator(differences.isEmpty() ? options : options.withIncludeMean(spec.hasMean())));
     }
 
-    /**
-     * Returns the nested orders whose maxima bound that of {@code order}. Where they are slow to fit, it omits those that the filled
-     * series excludes. {@code firstRun} measures how far that series misleads.
-     */
-    private List<Order> listCompetingOrders(Order order, StartSeries starts, Plan plan, Result firstRun) {
-        long rowCount = starts.rows().getRowCount();
+    /** Returns the nested orders whose maxima bound that of {@code order}. Where they are slow to fit, it omits those that {@code comparison} excludes. */
+    private List<Order> listCompetingOrders(
+            Order order,
+            StartSeries starts,
+            Start first,
+            Result firstRun,
+            NestedComparison comparison,
+            Map<Order, SampledMaximum> sampled) {
         if (options.initialValues() == FitOptions.InitialValues.ZERO) {
             return List.of();
         }
-        double filledMinimum = plan.starts().candidates().getFirst().sumOfSquares();
-        if (!(order.isSeasonal() || isLong(rowCount))
-                || firstRun.outcome() == Outcome.FAILED
-                || !Double.isFinite(filledMinimum)) {
-            return NestedOrders.listWithSmallerQ(order);
-        }
-        double value = firstRun.expansion().value();
-        double gapEffect = order.isSeasonal() ? 0 : Math.abs(Start.computeGain(filledMinimum, value, rowCount));
-        double maxLoss = MIN_MISLEADING_GAIN
-                + 2 * Start.computeGain(firstRun.startValue(), value, rowCount)
-                + MAX_GAP_EFFECT_RATIO * gapEffect;
-        Map<Order, Start> closeMinima = Maps.filterValues(
-                plan.nestedMinima(),
-                minimum -> Start.computeGain(minimum.sumOfSquares(), filledMinimum, rowCount) <= maxLoss);
-        return NestedOrders.listWithSmallerQ(order).stream()
-                .filter(nested -> closeMinima.containsKey(starts.convertOrder(nested)))
-                .toList();
+        return (order.isSeasonal() || isLong(starts.rows().getRowCount()))
+                        && firstRun.outcome() != Outcome.FAILED
+                        && Double.isFinite(first.sumOfSquares())
+                ? comparison.listCompetingOrders(firstRun, sampled)
+                : NestedOrders.listWithSmallerQ(order);
+    }
+
+    private static boolean predictsFailure(Start start, SummaryLevels levels) {
+        return RoundingCheck.predictsFailure(
+                levels.getTransform(), levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
     }
 
     /** @param acceptsEstimate as in {@link LikelihoodIteration#maximizeFromMinimum} */
     private Result iterateFrom(
             Start start, LikelihoodIteration iteration, SummaryLevels levels, boolean acceptsEstimate) {
         ParameterTransform transform = levels.getTransform();
-        boolean needsCompensation = RoundingCheck.predictsFailure(
-                transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
+        boolean needsCompensation = predictsFailure(start, levels);
         // On a short series the differences cost little, and are more accurate.
         if (hasHessiansOfSeries
                 && start.isMinimum()

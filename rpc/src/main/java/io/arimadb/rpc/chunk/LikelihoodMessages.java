@@ -10,12 +10,15 @@ import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
+import io.arimadb.model.likelihood.sample.SampleDesign;
+import io.arimadb.model.likelihood.sample.SampleTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.rpc.proto.FilterTaskMessage;
 import io.arimadb.rpc.proto.GapResidualsMessage;
 import io.arimadb.rpc.proto.GapSolverTaskMessage;
 import io.arimadb.rpc.proto.LikelihoodSpecMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;
+import io.arimadb.rpc.proto.SampleTaskMessage;
 import io.arimadb.rpc.proto.SegmentTaskMessage;
 import io.arimadb.rpc.proto.UnobservedPhasesMessage;
 import java.util.BitSet;
@@ -65,6 +68,35 @@ final class LikelihoodMessages {
                 toCandidates(message.getCandidatesList()),
                 message.getHistoryLength(),
                 message.getMaxSegmentCount(),
+                message.getSeriesRowCount());
+    }
+
+    static SampleTaskMessage toMessage(SampleTask task) {
+        SampleTaskMessage.Builder message = SampleTaskMessage.newBuilder()
+                .setDifferenceCount(task.design().differenceCount())
+                .setMean(task.design().mean())
+                .setMarginLength(task.design().marginLength())
+                .setRowBudget(task.design().rowBudget())
+                .setSeriesRowCount(task.seriesRowCount());
+        task.candidates()
+                .forEach(candidate -> message.addCandidatesBuilder()
+                        .addAllFactors(OrderMessages.toMessages(candidate.order()))
+                        .addAllCoefficients(candidate.coefficients().asList()));
+        return message.build();
+    }
+
+    static SampleTask toTask(SampleTaskMessage message) {
+        return new SampleTask(
+                new SampleDesign(
+                        message.getDifferenceCount(),
+                        message.getMean(),
+                        message.getMarginLength(),
+                        message.getRowBudget()),
+                Lists.transform(
+                        message.getCandidatesList(),
+                        candidate -> new SampleTask.Candidate(
+                                OrderMessages.toOrder(candidate.getFactorsList()),
+                                ImmutableDoubleArray.copyOf(candidate.getCoefficientsList()))),
                 message.getSeriesRowCount());
     }
 

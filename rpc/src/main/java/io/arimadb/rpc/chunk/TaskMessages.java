@@ -16,6 +16,7 @@ import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.filter.LagRankTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
+import io.arimadb.model.likelihood.sample.SampleTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.regression.ColumnEnergiesTask;
 import io.arimadb.model.regression.CrossProductsTask;
@@ -85,6 +86,7 @@ public final class TaskMessages {
                         .setCenter(task.center());
             case FilterTask task -> message.setFilter(LikelihoodMessages.toMessage(task));
             case SegmentTask task -> message.setSegment(LikelihoodMessages.toMessage(task));
+            case SampleTask task -> message.setSample(LikelihoodMessages.toMessage(task));
             case SegmentLengthTask _ -> message.getSegmentLengthBuilder();
             case LagRankTask task ->
                 message.getLagRankBuilder()
@@ -164,6 +166,7 @@ public final class TaskMessages {
             }
             case FILTER -> LikelihoodMessages.toTask(message.getFilter());
             case SEGMENT -> LikelihoodMessages.toTask(message.getSegment());
+            case SAMPLE -> LikelihoodMessages.toTask(message.getSample());
             case SEGMENT_LENGTH -> new SegmentLengthTask();
             case LAG_RANK ->
                 new LagRankTask(

@@ -21,6 +21,8 @@ import io.arimadb.model.likelihood.filter.LagRankTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
+import io.arimadb.model.likelihood.sample.SampleDesign;
+import io.arimadb.model.likelihood.sample.SampleTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
@@ -105,6 +107,12 @@ class TaskMessagesTest {
                 new SegmentLengthTask(),
                 new LagRankTask(differences.differencing(), 49),
                 differences,
+                new SampleTask(
+                        new SampleDesign(1, 0.25, 384, 9000),
+                        List.of(
+                                new SampleTask.Candidate(Order.of(0, 1, 1), ImmutableDoubleArray.of(0.1)),
+                                new SampleTask.Candidate(Order.of(0, 1, 0), ImmutableDoubleArray.of())),
+                        1L << 33),
                 new DifferenceTask(differences, 0.1, new SummaryTask(Differencing.NONE, 1024, 0.2, null)),
                 new SegmentTask(
                         new LikelihoodSpec(Order.of(1, 1, 1), true),

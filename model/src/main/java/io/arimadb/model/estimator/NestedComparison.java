@@ -1,0 +1,135 @@
+package io.arimadb.model.estimator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
+import io.arimadb.model.estimator.CssEstimator.Plan;
+import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
+import io.arimadb.model.optimizer.LikelihoodIteration.Result;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.optimizer.Surrogate;
+import io.arimadb.model.start.NestedOrders;
+import io.arimadb.model.start.Start;
+import io.arimadb.model.start.StartSeries;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which nested orders may have a higher maximum than an order's first run, so that they must be fitted too. Not thread-safe. */
+final class NestedComparison {
+    /** The first rows alone can change a difference between two log-likelihoods by about this much. */
+    private static final double MIN_MISLEADING_GAIN = 10;
+
+    /** An approximation is assumed to err for a nested order by at most this multiple of its error for the order. */
+    private static final double MAX_ERROR_RATIO = 4;
+
+    /** A function is assumed to be convex between two points whose Hessians differ by less, relatively. */
+    private static final double MAX_CONVEX_HESSIAN_CHANGE = 0.5;
+
+    private final Order order;
+    private final StartSeries starts;
+    private final Function<Order, Plan> plans;
+    private final long rowCount;
+    private final double filledValue;
+
+    /** The filled minima of the nested orders that are known so far. */
+    private final Map<Order, Start> minima = new LinkedHashMap<>();
+
+    /** Those that lie in a convex region around the order's own minimum, so that a run from there would end at the same maximum. */
+    private final Set<Order> convexOrders = new HashSet<>();
+
+    /** At the order's own filled minimum. Null while {@link #convexOrders} must be empty. */
+    private @Nullable Quadratic ownExpansion;
+
+    /** @param plans gives the plans of nested orders */
+    NestedComparison(Order order, StartSeries starts, Plan plan, Function<Order, Plan> plans) {
+        this.order = order;
+        this.starts = starts;
+        this.plans = plans;
+        rowCount = starts.rows().getRowCount();
+        filledValue = plan.starts().candidates().getFirst().sumOfSquares();
+        addMinima(order, plan);
+    }
+
+    /** Excludes the nested orders in the convex region around {@code minimum}, and returns the largest ones outside it. */
+    List<FilledMinimum> excludeConvexRegion(FilledMinimum minimum, FitOptions options) {
+        ownExpansion = minimum.expansion();
+        List<FilledMinimum> outside = new ArrayList<>();
+        List<Order> pending = new ArrayList<>(minima.keySet());
+        while (!pending.isEmpty()) {
+            Order nested = pending.removeFirst();
+            Start start = requireNonNull(minima.get(nested));
+            double[] point = NestedOrders.embedPoint(start.point(), nested, order);
+            Quadratic expansion =
+                    minimum.summary().findExpansion(minimum.transform().toCoefficients(point));
+            if (start.isMinimum() && expansion != null && isConvexUpTo(expansion)) {
+                convexOrders.add(nested);
+                pending.addAll(addMinima(nested, plans.apply(nested)));
+            } else {
+                FilledMinimum.of(nested, starts.createLevels(options.getSpec(nested)), start)
+                        .ifPresent(outside::add);
+            }
+        }
+        return outside;
+    }
+
+    /** @param sampled the sample's maxima of the order and of nested orders, or none */
+    List<Order> listCompetingOrders(Result firstRun, Map<Order, SampledMaximum> sampled) {
+        return NestedOrders.listWithSmallerQ(order).stream()
+                .filter(nested -> competes(nested, firstRun, sampled))
+                .toList();
+    }
+
+    private boolean competes(Order nested, Result firstRun, Map<Order, SampledMaximum> sampled) {
+        if (convexOrders.contains(nested)
+                && firstRun.outcome() == Outcome.MAXIMUM
+                && isConvexUpTo(firstRun.expansion())) {
+            return NestedOrders.listWithSmallerQ(nested).stream()
+                    .anyMatch(smaller -> competes(smaller, firstRun, sampled));
+        }
+        if (!minima.containsKey(nested)) {
+            return false;
+        }
+        double value = firstRun.expansion().value();
+        SampledMaximum ownSample = sampled.get(order);
+        SampledMaximum nestedSample = sampled.get(nested);
+        if (ownSample != null && nestedSample != null) {
+            double error = nestedSample.error()
+                    + Math.abs(computeLoss(ownSample.expansion().value(), value));
+            return !(computeLoss(
+                            nestedSample.expansion().value(),
+                            ownSample.expansion().value())
+                    > MIN_MISLEADING_GAIN + nestedSample.gain() + MAX_ERROR_RATIO * error);
+        }
+        double gapEffect = order.isSeasonal() ? 0 : Math.abs(computeLoss(filledValue, value));
+        double gain = computeLoss(firstRun.startValue(), value) + (ownSample == null ? 0 : ownSample.gain());
+        return computeLoss(minima.get(nested).sumOfSquares(), filledValue)
+                <= MIN_MISLEADING_GAIN + 2 * gain + MAX_ERROR_RATIO * gapEffect;
+    }
+
+    /** Returns the orders that it adds. */
+    private List<Order> addMinima(Order parent, Plan plan) {
+        List<Order> added = new ArrayList<>();
+        for (Order nested : NestedOrders.listWithSmallerQ(parent)) {
+            Start minimum = plan.nestedMinima().get(starts.convertOrder(nested));
+            if (minimum != null && minima.putIfAbsent(nested, minimum) == null) {
+                added.add(nested);
+            }
+        }
+        return added;
+    }
+
+    private boolean isConvexUpTo(Quadratic expansion) {
+        return Surrogate.compareHessians(requireNonNull(ownExpansion), expansion) <= MAX_CONVEX_HESSIAN_CHANGE;
+    }
+
+    private double computeLoss(double sumOfSquares, double lowerSumOfSquares) {
+        return Start.computeGain(sumOfSquares, lowerSumOfSquares, rowCount);
+    }
+}

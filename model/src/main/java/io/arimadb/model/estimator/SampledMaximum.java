@@ -1,0 +1,66 @@
+package io.arimadb.model.estimator;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.Order;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.sample.GapCorrection;
+import io.arimadb.model.likelihood.sample.GapSample;
+import io.arimadb.model.likelihood.sample.SampleTask.Candidate;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.optimizer.Surrogate;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.start.Start;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The maximum of an order's likelihood according to the filled summary and a {@link GapSample}.
+ *
+ * @param expansion of the generalized sum of squares at {@code point}
+ * @param gain the log-likelihood that {@code point} gains over the filled minimum
+ * @param error bounds the sample's standard error in the difference between this log-likelihood and that of the first order
+ */
+record SampledMaximum(double[] point, Quadratic expansion, double gain, double error) {
+    /** Returns the maxima near {@code minima} from one task. They include that of the first order, unless there are none. */
+    static Map<Order, SampledMaximum> findAll(ChunkedSeries series, List<FilledMinimum> minima) {
+        FilledMinimum first = minima.getFirst();
+        Map<Order, SampledMaximum> maxima = new HashMap<>();
+        if (!GapSample.supportsOrder(first.order()) || first.order().getCoefficientCount() == 0) {
+            return maxima;
+        }
+        int count = first.order().getCoefficientCount();
+        double mean = first.point().length > count ? first.getCoefficients()[count] : 0;
+        List<GapCorrection> corrections = GapSample.estimateCorrections(
+                        series, Lists.transform(minima, SampledMaximum::toCandidate), mean)
+                .orElse(List.of());
+        for (int i = 0; i < corrections.size(); i++) {
+            FilledMinimum minimum = minima.get(i);
+            findMaximum(minimum, corrections.get(i), series.getRowCount() - series.getFilledRowCount())
+                    .ifPresent(maximum -> maxima.put(minimum.order(), maximum));
+        }
+        return maxima.containsKey(first.order()) ? maxima : Map.of();
+    }
+
+    private static Candidate toCandidate(FilledMinimum minimum) {
+        return new Candidate(
+                minimum.order(),
+                ImmutableDoubleArray.copyOf(minimum.getCoefficients())
+                        .subArray(0, minimum.order().getCoefficientCount()));
+    }
+
+    private static Optional<SampledMaximum> findMaximum(
+            FilledMinimum minimum, GapCorrection correction, long readingCount) {
+        Quadratic filled = minimum.expansion();
+        LikelihoodSums sums = correction.correctSums(filled.preciseValue(), filled.preciseGradient(), readingCount);
+        Quadratic start = Surrogate.expandSums(sums, filled);
+        return Surrogate.findMinimum(minimum.summary(), minimum.transform(), minimum.point(), start)
+                .map(end -> new SampledMaximum(
+                        end.point(),
+                        end.expansion(),
+                        Start.computeGain(start.value(), end.expansion().value(), readingCount),
+                        correction.estimateError(sums.getResidualVariance())));
+    }
+}

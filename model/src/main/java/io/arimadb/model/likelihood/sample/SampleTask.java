@@ -1,0 +1,148 @@
+package io.arimadb.model.likelihood.sample;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.Order;
+import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.StandaloneChunk;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.SeriesRows;
+import io.arimadb.model.series.TaskInput;
+import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.hipparchus.util.MathArrays;
+
+/** Evaluates the {@link SampleRows} of a chunk with and without their mask. The sums are a {@link GapCorrection} for each candidate. */
+public record SampleTask(SampleDesign design, List<Candidate> candidates, long seriesRowCount) implements ChunkTask {
+    /** The rows exist as values, as differences, as a chunk and as one group's copy. */
+    private static final int COPY_COUNT = 4;
+
+    /**
+     * One model.
+     *
+     * @param order a plain order with the design's differences
+     * @param coefficients without a mean
+     */
+    public record Candidate(Order order, ImmutableDoubleArray coefficients) {
+        private int getSumCount() {
+            return GapCorrection.getPackedLength(coefficients.length());
+        }
+    }
+
+    public SampleTask {
+        candidates = List.copyOf(candidates);
+    }
+
+    @Override
+    public int historyLength() {
+        return 0;
+    }
+
+    @Override
+    public boolean isEvaluation() {
+        return true;
+    }
+
+    @Override
+    public boolean isPreparation() {
+        return true;
+    }
+
+    @Override
+    public boolean isLight() {
+        return true;
+    }
+
+    @Override
+    public TaskSize estimateSize(int chunkCount, int rowCount) {
+        int sampleRowCount = GapDraw.getMaxRowCount(design);
+        long evaluationBytes = candidates.stream()
+                .mapToLong(candidate -> StandaloneChunk.estimateBytes(candidate.order, sampleRowCount))
+                .reduce(0, Math::max);
+        return new TaskSize(
+                (long) Double.BYTES * getSumCount(),
+                0,
+                Math.max(
+                        GapDraw.estimateBytes(rowCount),
+                        (long) COPY_COUNT * SeriesRows.BYTES_PER_ROW * sampleRowCount + evaluationBytes));
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
+        return executeBatch(chunk, List.of(input)).getFirst();
+    }
+
+    /** Tasks with one design share the rows. */
+    @Override
+    public List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
+        List<SampleTask> tasks = Lists.transform(inputs, input -> (SampleTask) input.task());
+        TaskResult[] results = new TaskResult[tasks.size()];
+        for (SampleDesign shared :
+                tasks.stream().map(SampleTask::design).distinct().toList()) {
+            Optional<SampleRows> rows = SampleRows.read(chunk, shared);
+            for (int index = 0; index < results.length; index++) {
+                SampleTask task = tasks.get(index);
+                if (task.design.equals(shared)) {
+                    double[] sums = rows.map(task::computeSums).orElseGet(() -> new double[task.getSumCount()]);
+                    results[index] = new TaskResult(sums, List.of(new double[0]));
+                }
+            }
+        }
+        return List.of(results);
+    }
+
+    /** Returns one for each candidate, given the sums of all chunks. */
+    List<GapCorrection> unpackCorrections(double[] totals) {
+        List<GapCorrection> corrections = new ArrayList<>();
+        int start = 0;
+        for (Candidate candidate : candidates) {
+            corrections.add(GapCorrection.unpack(Arrays.copyOfRange(totals, start, start + candidate.getSumCount())));
+            start += candidate.getSumCount();
+        }
+        return corrections;
+    }
+
+    private int getSumCount() {
+        return candidates.stream().mapToInt(Candidate::getSumCount).sum();
+    }
+
+    private double[] computeSums(SampleRows rows) {
+        List<GapCorrection> corrections = candidates.stream()
+                .map(candidate -> computeCorrection(rows, candidate))
+                .toList();
+        return Doubles.concat(corrections.stream()
+                .map(correction -> correction.pack(corrections.getFirst()))
+                .toArray(double[][]::new));
+    }
+
+    private GapCorrection computeCorrection(SampleRows rows, Candidate candidate) {
+        double[] coefficients = candidate.coefficients.toArray();
+        Optional<LikelihoodSums> found =
+                StandaloneChunk.evaluate(rows.masked(), candidate.order, coefficients, seriesRowCount);
+        if (found.isEmpty()) {
+            return GapCorrection.createZero(coefficients.length);
+        }
+        LikelihoodSums masked = found.get();
+        Evaluation filled = new SequentialObjective(
+                        MemorySegment.ofArray(rows.differences()), candidate.order.removeDifferences())
+                .evaluate(coefficients, DerivativeOrder.GRADIENT);
+        return new GapCorrection(
+                masked.sse().hi() - filled.sse(),
+                rows.gapWeight() * masked.logDeterminant().hi(),
+                MathArrays.ebeSubtract(DoubleDoubles.getHighParts(masked.sseGradient()), filled.gradient()),
+                MathArrays.scale(rows.gapWeight(), DoubleDoubles.getHighParts(masked.logDeterminantGradient())),
+                0,
+                0);
+    }
+}
