@@ -86,7 +86,8 @@ final class TableRouter {
 
     /**
      * As {@link #routeTable}, while no search runs. A table that is much smaller than another active one then stays where it is, or joins that
-     * one's driver. A coordinator's first searches are slow, so such tables spread only once searches overlap.
+     * one's driver. A coordinator's first searches are slow, so such tables spread only once searches overlap. So do large tables, whose new
+     * driver would describe and summarize every chunk again.
      */
     int routeTableWhileIdle(TableSnapshot table, Set<Integer> driverIds) {
         long minRowCount = Math.max(MIN_HOST_ROW_COUNT, MIN_HOST_SIZE_RATIO * table.sumStoredRows());
@@ -95,7 +96,7 @@ final class TableRouter {
                 .max(Map.Entry.comparingByValue())
                 .map(entry -> driverIdsByTableId.get(entry.getKey()));
         hostId.ifPresent(driverId -> driverIdsByTableId.putIfAbsent(table.id(), driverId));
-        return routeTable(table, driverIds, /* mayMove= */ hostId.isEmpty());
+        return routeTable(table, driverIds, /* mayMove= */ hostId.isEmpty() && table.sumStoredRows() < MIN_HOST_ROW_COUNT);
     }
 
     void setRoute(long tableId, int driverId) {

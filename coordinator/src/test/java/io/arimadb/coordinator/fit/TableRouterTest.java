@@ -50,6 +50,16 @@ class TableRouterTest {
         assertThat(router.routeTable(small, DRIVER_IDS, /* mayMove= */ true)).isNotEqualTo(hostId);
     }
 
+    @Test
+    void largeTableKeepsItsDriverUntilSearchesOverlap() {
+        createTablesOnLeader(1);
+        TableSnapshot large = createTable("large", 1_000_000_000);
+        router.setRoute(large.id(), 0);
+
+        assertThat(router.routeTableWhileIdle(large, DRIVER_IDS)).isZero();
+        assertThat(router.routeTable(large, DRIVER_IDS, /* mayMove= */ true)).isNotZero();
+    }
+
     private TableSnapshot createTable(String name, long rowCount) {
         fixture.createTable(ADMINISTRATOR, name);
         for (long firstKey = 0; firstKey < rowCount; firstKey += 10_000_000) {
