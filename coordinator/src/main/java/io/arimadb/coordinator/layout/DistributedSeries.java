@@ -1,4 +1,5 @@
 package io.arimadb.coordinator.layout;
+import io.arimadb.model.gaps.GridStatistics;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
@@ -135,6 +136,13 @@ final class DistributedSeries implements TableSeries {
     @Override
     public long getFilledRowCount() {
         return shared.runner.sequence().getFilledRowCount();
+    }
+
+    /** A long gap has fewer rows than missing readings, and any other has as many. */
+    @Override
+    public boolean mayHaveLongGap() {
+        GridStatistics statistics = getPlan().statistics();
+        return getFilledRowCount() > 0 && statistics.filledCount() < statistics.missingCount();
     }
 
     @Override

@@ -16,6 +16,11 @@ public interface ChunkedSeries {
     /** Returns the number of rows that are not {@link RowMask#READING}. */
     long getFilledRowCount();
 
+    /** Returns false if no row is a {@link RowMask#LONG_GAP}, and that is known without a pass. */
+    default boolean mayHaveLongGap() {
+        return getFilledRowCount() > 0;
+    }
+
     int getChunkCount();
 
     int getChunkRowCount(int chunkIndex);

@@ -21,6 +21,9 @@ class GapRuleTest {
         assertThat(rule.getCode(maxShortLength)).isEqualTo(RowMask.MISSING);
         assertThat(rule.getRowCount(maxShortLength)).isEqualTo(maxShortLength);
         assertThat(rule.getCode(maxShortLength + 1)).isEqualTo(RowMask.LONG_GAP);
+        // A driver infers from equal totals that a series has no long gap.
+        assertThat(IntStream.rangeClosed(maxShortLength + 1, 100_000))
+                .allMatch(missingCount -> rule.getRowCount(missingCount) < missingCount);
     }
 
     @Test

@@ -37,7 +37,7 @@ public record SegmentLengthTask() implements ChunkTask {
 
     /** Returns the lengths if all segments of {@code series} are so short that one chunk can evaluate each. */
     public static Optional<SegmentLengths> findShortSegments(ChunkedSeries series) {
-        if (series.getFilledRowCount() == 0) {
+        if (!series.mayHaveLongGap()) {
             return Optional.empty();
         }
         long chunkRowCount = series.getRowCount() / series.getChunkCount();
@@ -46,7 +46,7 @@ public record SegmentLengthTask() implements ChunkTask {
     }
 
     public static boolean hasLongGap(ChunkedSeries series) {
-        return series.getFilledRowCount() > 0 && measureSegments(series).maxLength() < series.getRowCount();
+        return series.mayHaveLongGap() && measureSegments(series).maxLength() < series.getRowCount();
     }
 
     private static SegmentLengths measureSegments(ChunkedSeries series) {
