@@ -9,6 +9,7 @@ import io.arimadb.model.likelihood.filter.FilterWarmUp;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.worker.chunk.ChunkStore;
+import io.arimadb.worker.chunk.GapWarmUp;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
 import io.arimadb.worker.chunk.SearchActivity;
 import io.arimadb.worker.series.SeriesWarmUp;
@@ -25,6 +26,7 @@ final class WorkerWarmUp implements AutoCloseable {
     private static final long MIN_BLOCK_BYTES = 16 << 20;
     private static final long MIN_REDISTRIBUTION_BLOCK_BYTES = 48 << 20;
     private static final long MIN_FILTER_BLOCK_BYTES = 48 << 20;
+    private static final long MIN_GAP_BLOCK_BYTES = 96 << 20;
     private static final long MIN_SERIES_BLOCK_BYTES = 256 << 20;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -62,10 +64,17 @@ final class WorkerWarmUp implements AutoCloseable {
         // Every search needs the kernels, and after a restart it needs little else. So they get a single core first.
         Step kernelWait = Runtime.getRuntime().availableProcessors() == 1 ? kernelThread::join : () -> {};
         CountDownLatch redistributionEnd = new CountDownLatch(1);
+        Thread gapThread = startStep("Gap", MIN_FILTER_BLOCK_BYTES, () -> {
+            redistributionEnd.await();
+            FilterWarmUp.compileSparseLoops(idleWait);
+            waitForBlocks(MIN_GAP_BLOCK_BYTES);
+            try (GapWarmUp gaps = new GapWarmUp(redistribution.executor(), redistribution.budget(), idleWait)) {
+                gaps.runSearch();
+            }
+        });
         threads = List.of(
                 kernelThread,
-                startStep("Draw", MIN_BLOCK_BYTES, kernelWait.andThen(() -> DrawWarmUp.runRounds(idleWait))),
-                startStep("Filter", MIN_FILTER_BLOCK_BYTES, () -> FilterWarmUp.compileLoops(idleWait)),
+                gapThread,
                 startStep("Memory", MIN_BLOCK_BYTES, kernelWait.andThen(() -> maintainMemoryReserve(store, activity))),
                 startStep("Redistribution", MIN_REDISTRIBUTION_BLOCK_BYTES, kernelWait.andThen(() -> {
                     try {
@@ -76,8 +85,10 @@ final class WorkerWarmUp implements AutoCloseable {
                     LOGGER.info("Redistribution warm-up finished");
                     redistribution.connectToPeers(idleWait, peers);
                 })),
+                startStep("Draw", MIN_BLOCK_BYTES, kernelWait.andThen(() -> DrawWarmUp.runRounds(idleWait))),
+                startStep("Filter", MIN_FILTER_BLOCK_BYTES, () -> FilterWarmUp.compileLoops(idleWait)),
                 startStep("Series", MIN_SERIES_BLOCK_BYTES, () -> {
-                    redistributionEnd.await();
+                    gapThread.join();
                     SeriesWarmUp.runSearches(idleWait, redistribution.budget());
                 }));
     }
@@ -101,12 +112,16 @@ final class WorkerWarmUp implements AutoCloseable {
         }
     }
 
+    private void waitForBlocks(long minBlockBytes) throws InterruptedException {
+        while (expectedBlockBytes.getAsLong() < minBlockBytes) {
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
     private Thread startStep(String name, long minBlockBytes, Step step) {
         return Thread.ofPlatform().name("warm-up-" + name).daemon().start(() -> {
             try {
-                while (expectedBlockBytes.getAsLong() < minBlockBytes) {
-                    Thread.sleep(POLL_INTERVAL);
-                }
+                waitForBlocks(minBlockBytes);
                 step.run();
                 LOGGER.info("{} warm-up finished", name);
             } catch (ArimadbException e) {

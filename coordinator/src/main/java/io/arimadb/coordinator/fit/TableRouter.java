@@ -96,7 +96,8 @@ final class TableRouter {
                 .max(Map.Entry.comparingByValue())
                 .map(entry -> driverIdsByTableId.get(entry.getKey()));
         hostId.ifPresent(driverId -> driverIdsByTableId.putIfAbsent(table.id(), driverId));
-        return routeTable(table, driverIds, /* mayMove= */ hostId.isEmpty() && table.sumStoredRows() < MIN_HOST_ROW_COUNT);
+        return routeTable(
+                table, driverIds, /* mayMove= */ hostId.isEmpty() && table.sumStoredRows() < MIN_HOST_ROW_COUNT);
     }
 
     void setRoute(long tableId, int driverId) {

@@ -1,5 +1,4 @@
 package io.arimadb.coordinator.layout;
-import io.arimadb.model.gaps.GridStatistics;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
@@ -13,6 +12,7 @@ import io.arimadb.coordinator.pass.PassTask;
 import io.arimadb.coordinator.pass.ReducedPass;
 import io.arimadb.coordinator.pass.SegmentedPass;
 import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.series.ChunkTask;

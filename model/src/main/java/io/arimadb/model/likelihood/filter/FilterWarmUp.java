@@ -17,13 +17,17 @@ public final class FilterWarmUp {
 
     private FilterWarmUp() {}
 
+    /** Compiles the sparse solver's loops without a mean. {@code idleWait} is called before each loop. */
+    public static void compileSparseLoops(IdleWait idleWait) throws InterruptedException {
+        SweepKernel.compileLoops(false, idleWait);
+    }
+
     /**
-     * Compiles the sparse solver's loops without a mean. The others take over a minute of processor time, so it then waits until this process has filtered a long series.
+     * Compiles the other loops. They take over a minute of processor time, so it first waits until this process has filtered a long series.
      *
      * @param idleWait is called before each loop
      */
     public static void compileLoops(IdleWait idleWait) throws InterruptedException {
-        SweepKernel.compileLoops(false, idleWait);
         GeneratedFilterKernel.awaitHotVectorLoop();
         SweepKernel.compileLoops(true, idleWait);
         for (int d : DIFFERENCE_COUNTS) {

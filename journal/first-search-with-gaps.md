@@ -1,0 +1,1 @@
+# The first search on a series with gaps
