@@ -91,7 +91,8 @@ public final class ChunkValues {
                 columns,
                 mask,
                 rowCount,
-                (key, computation) -> cache.getValue(new CacheKey(chunkId, key), key.estimateBytes(), computation),
+                (key, computation) -> cache.getValue(
+                        new CacheKey(key.isSharedByChunks() ? key : chunkId, key), key.estimateBytes(), computation),
                 keyReader);
     }
 

@@ -10,6 +10,11 @@ public interface StatisticKey {
         return true;
     }
 
+    /** Returns true for a value that depends on no rows, so that the chunks of a cache share one. */
+    default boolean isSharedByChunks() {
+        return false;
+    }
+
     /** Returns whether the value's bits can differ between two chunkings of the same rows. */
     default boolean dependsOnChunks() {
         return true;

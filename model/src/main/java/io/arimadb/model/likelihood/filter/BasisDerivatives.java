@@ -15,12 +15,12 @@ final class BasisDerivatives {
 
     double byVariance;
 
-    void add(BasisDerivatives other) {
-        for (int index = 0; index < byStep.length; index++) {
-            byStep[index] += other.byStep[index];
-            byGram[index] += other.byGram[index];
+    void addMultiple(int factor, BasisDerivatives other) {
+        for (int index = 0; index < byStep.length; index += WIDTH) {
+            PaddedMatrices.addMultiple(byStep, index, factor, other.byStep, index);
+            PaddedMatrices.addMultiple(byGram, index, factor, other.byGram, index);
         }
-        PaddedMatrices.addMultiple(byCross, 0, 1, other.byCross, 0);
-        byVariance += other.byVariance;
+        PaddedMatrices.addMultiple(byCross, 0, factor, other.byCross, 0);
+        byVariance += factor * other.byVariance;
     }
 }

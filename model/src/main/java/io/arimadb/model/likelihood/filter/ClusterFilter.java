@@ -4,22 +4,21 @@ import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.ZERO;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.addMultiple;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.multiplyAdd;
-import static java.lang.Math.fma;
 
+import io.arimadb.model.likelihood.filter.EventPlan.Pattern;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
- * Runs the {@linkplain EventPlan clusters} of an {@link InformationFilter}, row by row. The matrices do not depend on the values. So the clusters
- * of one pattern share them where no other missing row is within the decay length, as missing days usually do. Not thread-safe.
+ * Runs the {@linkplain EventPlan clusters} of an {@link InformationFilter} that have no {@link PatternFilter}, row by row. The matrices do not depend on
+ * the values. So the clusters of one pattern share them where no other missing row is within the decay length. Not thread-safe.
  */
 final class ClusterFilter {
     /** A matrix with a smaller trace is lost in the rounding errors of the next elimination. */
-    private static final double NEGLIGIBLE_TRACE = 1e-17;
+    static final double NEGLIGIBLE_TRACE = 1e-17;
 
     private final ResidualBasis basis;
-    private final List<boolean[]> patterns;
+    private final ClusterRows rows;
     private final Pivots pivots;
     private final double[] tape;
     private final int size;
@@ -27,10 +26,8 @@ final class ClusterFilter {
     /** For each cluster, where its rows start on the tape. */
     private final int[] tapeIndexes;
 
-    private final Map<Integer, Elimination> eliminationsByPattern = new HashMap<>();
-    private final Map<Integer, Smoothing> smoothingsByPattern = new HashMap<>();
-    private final double[] product = new double[WIDTH * WIDTH];
-    private final double[] gain = new double[WIDTH];
+    private final Map<Pattern, Elimination> eliminationsByPattern = new HashMap<>();
+    private final Map<Pattern, Smoothing> smoothingsByPattern = new HashMap<>();
     private final double[] row = new double[WIDTH];
     private int tapeLength;
 
@@ -40,28 +37,22 @@ final class ClusterFilter {
     /** The last covariance and the derivatives that follow from an {@link Elimination} and a covariance of 0. */
     private record Smoothing(double[] covariance, BasisDerivatives derivatives) {}
 
-    /** The jumps have the start of {@code tape}. */
-    ClusterFilter(ResidualBasis basis, EventPlan plan, Pivots pivots, double[] tape) {
+    /** Uses {@code tape} from {@code tapeIndex} on. */
+    ClusterFilter(ResidualBasis basis, int clusterCount, Pivots pivots, double[] tape, int tapeIndex) {
         this.basis = basis;
         this.pivots = pivots;
         this.tape = tape;
-        patterns = plan.patterns();
+        rows = new ClusterRows(basis, tape);
         size = basis.size;
-        rowTapeLength = getTapeLength(size);
-        tapeIndexes = new int[plan.clusterCount()];
-        tapeLength = plan.jumpCount() * JumpFilter.TAPE_LENGTH;
+        rowTapeLength = ClusterRows.getTapeLength(size);
+        tapeIndexes = new int[clusterCount];
+        tapeLength = tapeIndex;
     }
 
-    /** A row records its gain, whose last element is the weight, and then {@code M} times the step. */
-    static int getTapeLength(int size) {
-        return (size + 1) * WIDTH;
-    }
-
-    /** Runs cluster {@code index}, of the pattern {@code patternIndex}, backward on {@code M} and {@code m}. */
-    void eliminateCluster(int index, int patternIndex, double[] matrix, double[] score) {
-        boolean[] pattern = patterns.get(patternIndex);
+    /** Runs cluster {@code index} backward on {@code M} and {@code m}. */
+    void eliminateCluster(int index, Pattern pattern, double[] matrix, double[] score) {
         if (PaddedMatrices.computeTrace(matrix, size) < NEGLIGIBLE_TRACE) {
-            Elimination shared = eliminationsByPattern.computeIfAbsent(patternIndex, _ -> {
+            Elimination shared = eliminationsByPattern.computeIfAbsent(pattern, _ -> {
                 double[] own = new double[matrix.length];
                 return new Elimination(eliminateMatrix(pattern, own), own);
             });
@@ -72,9 +63,9 @@ final class ClusterFilter {
         }
         double[] earlier = row;
         double[] later = score;
-        for (int i = 0, t = tapeIndexes[index]; i < pattern.length; i++, t += rowTapeLength) {
+        for (int i = 0, t = tapeIndexes[index]; i < pattern.rowCount(); i++, t += rowTapeLength) {
             multiplyAdd(later, 1, basis.step, ZERO, earlier);
-            if (pattern[i]) {
+            if (pattern.isMissing(i)) {
                 addMultiple(earlier, 0, pivots.eliminateRow(tape[t + size], earlier[size]), tape, t);
             }
             later = earlier;
@@ -83,13 +74,28 @@ final class ClusterFilter {
         System.arraycopy(later, 0, score, 0, size);
     }
 
+    /** Runs cluster {@code index} backward on the further right-hand sides of {@code products}. */
+    void eliminateCluster(int index, Pattern pattern, ExplainedProducts products) {
+        double[] earlier = products.getTile(WIDTH * WIDTH);
+        for (int i = 0, t = tapeIndexes[index]; i < pattern.rowCount(); i++, t += rowTapeLength) {
+            multiplyAdd(basis.transposedStep, size + 1, products.stateScores, ZERO, earlier);
+            if (pattern.isMissing(i)) {
+                int scoreIndex = products.takeRow(tape[t + size]);
+                addMultiple(products.scores, scoreIndex, -1, earlier, size * WIDTH);
+                for (int j = 0; j < size; j++) {
+                    addMultiple(earlier, j * WIDTH, tape[t + j], products.scores, scoreIndex);
+                }
+            }
+            System.arraycopy(earlier, 0, products.stateScores, 0, size * WIDTH);
+        }
+    }
+
     /** Runs a cluster forward on a change of the {@code state}. */
-    void propagateState(int index, int patternIndex, double[] state, boolean hasScores) {
-        boolean[] pattern = patterns.get(patternIndex);
+    void propagateState(int index, Pattern pattern, double[] state, boolean hasScores) {
         double[] earlier = state;
         double[] later = row;
-        for (int i = pattern.length - 1; i >= 0; i--) {
-            if (pattern[i]) {
+        for (int i = pattern.rowCount() - 1; i >= 0; i--) {
+            if (pattern.isMissing(i)) {
                 // The element at size is 0 here.
                 double change = -PaddedMatrices.computeDot(tape, tapeIndexes[index] + i * rowTapeLength, earlier);
                 earlier[size] = hasScores ? pivots.correctRow(change) : change;
@@ -102,70 +108,40 @@ final class ClusterFilter {
     }
 
     /** Runs a cluster forward on {@code sign} times the smoothed {@code covariance}, and adds as many times its {@code derivatives}. */
-    void propagateCovariance(int index, int patternIndex, double[] covariance, int sign, BasisDerivatives derivatives) {
-        boolean[] pattern = patterns.get(patternIndex);
-        Elimination elimination = eliminationsByPattern.get(patternIndex);
+    void propagateCovariance(int index, Pattern pattern, double[] covariance, int sign, BasisDerivatives derivatives) {
+        Elimination elimination = eliminationsByPattern.get(pattern);
         if (elimination == null
                 || elimination.tapeIndex != tapeIndexes[index]
                 || !(PaddedMatrices.computeTrace(covariance, size) < NEGLIGIBLE_TRACE)) {
             smoothRows(pattern, tapeIndexes[index], covariance, sign, derivatives);
             return;
         }
-        Smoothing shared = smoothingsByPattern.computeIfAbsent(patternIndex, _ -> {
+        Smoothing shared = smoothingsByPattern.computeIfAbsent(pattern, _ -> {
             Smoothing own = new Smoothing(new double[covariance.length], new BasisDerivatives());
             smoothRows(pattern, elimination.tapeIndex, own.covariance, sign, own.derivatives);
             return own;
         });
         System.arraycopy(shared.covariance, 0, covariance, 0, covariance.length);
-        derivatives.add(shared.derivatives);
+        derivatives.addMultiple(1, shared.derivatives);
     }
 
     /** Returns the index of the rows on the tape. */
-    private int eliminateMatrix(boolean[] pattern, double[] matrix) {
+    private int eliminateMatrix(Pattern pattern, double[] matrix) {
         int firstIndex = tapeLength;
-        int lastRowIndex = size * WIDTH;
-        for (boolean isMissing : pattern) {
-            multiplyAdd(matrix, size, basis.step, ZERO, product);
-            multiplyAdd(basis.transposedStep, size + 1, product, ZERO, matrix);
-            System.arraycopy(product, 0, tape, tapeLength + WIDTH, lastRowIndex);
-            if (isMissing) {
-                double weight = 1 / (basis.variance - matrix[lastRowIndex + size]);
-                System.arraycopy(basis.cross, 0, row, 0, WIDTH);
-                addMultiple(row, 0, -1, matrix, lastRowIndex);
-                for (int i = 0; i < WIDTH; i++) {
-                    tape[tapeLength + i] = i == size ? weight : weight * row[i];
-                }
-                for (int i = 0; i < size; i++) {
-                    addMultiple(matrix, i * WIDTH, tape[tapeLength + i], row, 0);
-                }
-            }
-            tapeLength += rowTapeLength;
+        for (int i = 0; i < pattern.rowCount(); i++, tapeLength += rowTapeLength) {
+            rows.eliminateRow(tapeLength, pattern.isMissing(i), matrix);
         }
         return firstIndex;
     }
 
-    /** Extends the covariance by the correction, whose row and column are 0 between the rows. */
     private void smoothRows(
-            boolean[] pattern, int firstIndex, double[] covariance, int sign, BasisDerivatives derivatives) {
-        int lastRowIndex = size * WIDTH;
-        for (int i = pattern.length - 1; i >= 0; i--) {
+            Pattern pattern, int firstIndex, double[] covariance, int sign, BasisDerivatives derivatives) {
+        for (int i = pattern.rowCount() - 1; i >= 0; i--) {
             int t = firstIndex + i * rowTapeLength;
-            if (pattern[i]) {
-                System.arraycopy(tape, t, gain, 0, size);
-                multiplyAdd(gain, 1, covariance, ZERO, row);
-                double variance = fma(sign, tape[t + size], PaddedMatrices.computeDot(gain, 0, row));
-                derivatives.byVariance += variance;
-                addMultiple(derivatives.byCross, 0, 1, row, 0);
-                addMultiple(covariance, lastRowIndex, -1, row, 0);
-                for (int j = 0; j <= size; j++) {
-                    covariance[j * WIDTH + size] = j < size ? -row[j] : variance;
-                }
+            if (pattern.isMissing(i)) {
+                rows.extendCovariance(t, covariance, sign, ZERO, 0, derivatives);
             }
-            System.arraycopy(tape, t + WIDTH, product, 0, lastRowIndex);
-            multiplyAdd(product, size, covariance, derivatives.byStep, derivatives.byStep);
-            multiplyAdd(basis.step, size, covariance, ZERO, product);
-            multiplyAdd(product, size, basis.transposedStep, ZERO, covariance);
-            System.arraycopy(ZERO, 0, covariance, lastRowIndex, WIDTH);
+            rows.propagateCovariance(t, covariance, derivatives);
         }
     }
 }

@@ -1,7 +1,13 @@
 package io.arimadb.model.likelihood.filter;
 
+import io.arimadb.model.EstimatorVersion;
+import io.arimadb.model.likelihood.filter.EventPlan.Group;
+import io.arimadb.model.likelihood.filter.EventPlan.Pattern;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.hipparchus.util.MathArrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Solves for the corrections of a range's missing rows, in a time that is proportional to their number. In a {@link ResidualBasis}, endless
@@ -25,32 +31,87 @@ final class InformationFilter {
     private final Pivots pivots;
     private final JumpFilter jumps;
     private final ClusterFilter clusters;
+    /** For each group of the plan, or null where its clusters run row by row. */
+    private final @Nullable PatternFilter[] filtersByGroup;
+
+    private final List<PatternFilter> patternFilters = new ArrayList<>();
     private final BasisDerivatives derivatives = new BasisDerivatives();
 
     /** @param values has the scores of the range's missing rows before {@code endValueIndex} */
-    InformationFilter(ResponseTables tables, EventPlan plan, double[] tape, double[] values, int endValueIndex) {
+    InformationFilter(
+            ResponseTables tables,
+            EventPlan plan,
+            EstimatorVersion version,
+            SolverBuffers buffers,
+            double[] values,
+            int endValueIndex) {
         this.tables = tables;
         this.plan = plan;
         codes = plan.codes();
         pivots = new Pivots(values, endValueIndex);
+        double[] tape =
+                buffers.getArray(SolverBuffers.Buffer.TAPE, (int) plan.getTapeLength(tables.basis.size, version));
         jumps = new JumpFilter(tables, plan, pivots, tape);
-        clusters = new ClusterFilter(tables.basis, plan, pivots, tape);
+        filtersByGroup = new PatternFilter[plan.groups().size()];
+        int tapeIndex = plan.jumpCount() * JumpFilter.TAPE_LENGTH;
+        for (int index = 0; index < filtersByGroup.length; index++) {
+            Group group = plan.groups().get(index);
+            if (group.usesTransfer(version)) {
+                PatternFilter filter = new PatternFilter(tables.basis, group, pivots, tape, tapeIndex);
+                filtersByGroup[index] = filter;
+                patternFilters.add(filter);
+                tapeIndex += PatternFilter.getTapeLength(group);
+            }
+        }
+        clusters = new ClusterFilter(tables.basis, plan.clusterCount(), pivots, tape, tapeIndex);
     }
 
     /** Replaces {@code M} and {@code m} at the end of the range by those at its start. */
     void eliminateCorrections(double[] matrix, double[] score) {
+        patternFilters.forEach(PatternFilter::eliminateScores);
         for (int event = 0, cluster = 0; event < codes.length; ) {
             if (jumps.isJump(event)) {
                 event = jumps.eliminateJumps(event, matrix, score);
-            } else {
-                clusters.eliminateCluster(cluster++, ~codes[event++], matrix, score);
+                continue;
             }
+            if (filtersByGroup[~codes[event]] instanceof PatternFilter filter) {
+                filter.eliminateCluster(matrix, score);
+            } else {
+                clusters.eliminateCluster(cluster, getPattern(event), matrix, score);
+            }
+            cluster++;
+            event++;
         }
+    }
+
+    /**
+     * Returns the padded matrix {@code R' G^-1 R}, where {@code G} is the information about the corrections. Requires {@link #eliminateCorrections}.
+     *
+     * @param scores {@code R}, with a padded row for each index of the values; it is overwritten
+     */
+    double[] computeExplainedProducts(double[] scores) {
+        ExplainedProducts products = new ExplainedProducts(scores, pivots.endIndex);
+        rewindTapes(false);
+        for (int event = 0, cluster = 0; event < codes.length; ) {
+            if (jumps.isJump(event)) {
+                event = jumps.eliminateJumps(event, products);
+                continue;
+            }
+            if (filtersByGroup[~codes[event]] instanceof PatternFilter filter) {
+                filter.eliminateCluster(products);
+            } else {
+                clusters.eliminateCluster(cluster, getPattern(event), products);
+            }
+            cluster++;
+            event++;
+        }
+        return products.sumProducts();
     }
 
     /** Replaces the scores by the corrections, and the change of the {@code state} at the start by that at the end. */
     void solveCorrections(double[] state) {
         propagateState(state, true);
+        patternFilters.forEach(PatternFilter::solveCorrections);
     }
 
     /** Replaces a change of the {@code state} at the start by what remains of it at the end, after the corrections have adapted. */
@@ -62,16 +123,23 @@ final class InformationFilter {
     void propagateCovariance(double[] covariance, int sign) {
         MathArrays.scaleInPlace(sign, covariance);
         double[] start = covariance.clone();
-        jumps.rewindTape();
-        for (int event = codes.length - 1, cluster = plan.clusterCount(); event >= 0; ) {
+        rewindTapes(true);
+        for (int event = codes.length - 1, cluster = plan.clusterCount() - 1; event >= 0; ) {
             if (jumps.isJump(event)) {
                 event = jumps.propagateCovariance(event, covariance, sign, derivatives);
-            } else {
-                clusters.propagateCovariance(--cluster, ~codes[event--], covariance, sign, derivatives);
+                continue;
             }
+            if (filtersByGroup[~codes[event]] instanceof PatternFilter filter) {
+                filter.propagateCovariance(covariance, sign);
+            } else {
+                clusters.propagateCovariance(cluster, getPattern(event), covariance, sign, derivatives);
+            }
+            cluster--;
+            event--;
         }
+        patternFilters.forEach(filter -> filter.addDerivatives(sign, derivatives));
         Arrays.setAll(derivatives.byGram, index -> start[index] - covariance[index]);
-        tables.derivatives.add(derivatives);
+        tables.derivatives.addMultiple(1, derivatives);
         MathArrays.scaleInPlace(sign, covariance);
     }
 
@@ -90,16 +158,31 @@ final class InformationFilter {
     }
 
     private void propagateState(double[] state, boolean hasScores) {
-        jumps.rewindTape();
-        for (int event = codes.length - 1, cluster = plan.clusterCount(); event >= 0; ) {
+        rewindTapes(true);
+        for (int event = codes.length - 1, cluster = plan.clusterCount() - 1; event >= 0; ) {
             if (jumps.isJump(event)) {
                 event = jumps.propagateState(event, state, hasScores);
-            } else if (hasScores
-                    || PaddedMatrices.computeDot(state, 0, state) > NEGLIGIBLE_CHANGE * NEGLIGIBLE_CHANGE) {
-                clusters.propagateState(--cluster, ~codes[event--], state, hasScores);
-            } else {
+                continue;
+            }
+            if (!hasScores && !(PaddedMatrices.computeDot(state, 0, state) > NEGLIGIBLE_CHANGE * NEGLIGIBLE_CHANGE)) {
                 return;
             }
+            if (filtersByGroup[~codes[event]] instanceof PatternFilter filter) {
+                filter.propagateState(state, hasScores);
+            } else {
+                clusters.propagateState(cluster, getPattern(event), state, hasScores);
+            }
+            cluster--;
+            event--;
         }
+    }
+
+    private void rewindTapes(boolean isForward) {
+        jumps.rewindTape(isForward);
+        patternFilters.forEach(filter -> filter.rewindClusters(isForward));
+    }
+
+    private Pattern getPattern(int event) {
+        return plan.groups().get(~codes[event]).pattern();
     }
 }

@@ -1,11 +1,17 @@
 package io.arimadb.model.likelihood.filter;
 
+import static io.arimadb.model.likelihood.filter.CoreMatrices.computeDot;
+import static io.arimadb.model.likelihood.filter.CoreMatrices.multiplyColumn;
+import static io.arimadb.model.likelihood.filter.CoreMatrices.multiplyRow;
+import static io.arimadb.model.likelihood.filter.CoreMatrices.storeRow;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.ZERO;
 import static io.arimadb.model.likelihood.filter.ResponseTables.CROSS_OFFSET;
+import static io.arimadb.model.series.ChunkValues.SPECIES;
 import static java.lang.Math.fma;
 
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
 
 /** Runs the {@linkplain EventPlan jumps} of an {@link InformationFilter}, with the core of the state in registers. Not thread-safe. */
 final class JumpFilter {
@@ -19,8 +25,10 @@ final class JumpFilter {
     private final Pivots pivots;
     private final double[] tape;
     private final int size;
-    /** The index of the core's first element in a padded matrix. */
     private final int coreIndex;
+
+    /** The index of the table's entry that is 0. Most jumps have it if the MA roots are fast. */
+    private final int decayedIndex;
 
     private int tapeIndex;
 
@@ -32,12 +40,13 @@ final class JumpFilter {
         codes = plan.codes();
         tapeLength = plan.jumpCount() * TAPE_LENGTH;
         size = basis.size;
-        coreIndex = basis.lagCount * (WIDTH + 1);
+        coreIndex = basis.coreIndex;
+        decayedIndex = tables.getJumpIndex(Integer.MAX_VALUE);
     }
 
-    /** Prepares a forward sweep. */
-    void rewindTape() {
-        tapeIndex = tapeLength;
+    /** Prepares a sweep after the first. */
+    void rewindTape(boolean isForward) {
+        tapeIndex = isForward ? tapeLength : 0;
     }
 
     boolean isJump(int event) {
@@ -72,12 +81,6 @@ final class JumpFilter {
                 weight = 1 / (basis.variance - computeDot(mh0, mh1, mh2, h0, h1, h2));
                 solution = weight * pivots.eliminateRow(weight, computeDot(x0, x1, x2, h0, h1, h2));
             }
-            double z0 = jumps[a + CROSS_OFFSET] - multiplyColumn(jumps, a, mh0, mh1, mh2);
-            double z1 = jumps[a + CROSS_OFFSET + 1] - multiplyColumn(jumps, a + 1, mh0, mh1, mh2);
-            double z2 = jumps[a + CROSS_OFFSET + 2] - multiplyColumn(jumps, a + 2, mh0, mh1, mh2);
-            tape[t] = weight * z0;
-            tape[t + 1] = weight * z1;
-            tape[t + 2] = weight * z2;
             tape[t + 3] = weight;
             tape[t + 4] = m00;
             tape[t + 5] = m01;
@@ -85,6 +88,18 @@ final class JumpFilter {
             tape[t + 7] = m11;
             tape[t + 8] = m12;
             tape[t + 9] = m22;
+            if (a == decayedIndex) {
+                storeRow(tape, t, 0, 0, 0);
+                m00 = m01 = m02 = m11 = m12 = m22 = 0;
+                x0 = x1 = x2 = 0;
+                continue;
+            }
+            double z0 = jumps[a + CROSS_OFFSET] - multiplyColumn(jumps, a, mh0, mh1, mh2);
+            double z1 = jumps[a + CROSS_OFFSET + 1] - multiplyColumn(jumps, a + 1, mh0, mh1, mh2);
+            double z2 = jumps[a + CROSS_OFFSET + 2] - multiplyColumn(jumps, a + 2, mh0, mh1, mh2);
+            tape[t] = weight * z0;
+            tape[t + 1] = weight * z1;
+            tape[t + 2] = weight * z2;
             // p is M A^L.
             double p00 = multiplyColumn(jumps, a, m00, m01, m02);
             double p10 = multiplyColumn(jumps, a, m01, m11, m12);
@@ -111,6 +126,23 @@ final class JumpFilter {
         storeCore(matrix, m00, m01, m02, m11, m12, m22);
         storeRow(score, size - 3, x0, x1, x2);
         return event;
+    }
+
+    /** As above on the further right-hand sides of {@code products}. */
+    int eliminateJumps(int firstEvent, ExplainedProducts products) {
+        int endEvent = firstEvent;
+        int valueIndex = products.valueIndex;
+        for (int t = tapeIndex; endEvent < codes.length && isJump(endEvent); endEvent++, t += TAPE_LENGTH) {
+            if (isMissing(endEvent)) {
+                products.takeRow(tape[t + 3]);
+            }
+        }
+        for (int column = 0; column < WIDTH; column += SPECIES.length()) {
+            eliminateColumns(
+                    firstEvent, endEvent, products.scores, valueIndex * WIDTH + column, products.stateScores, column);
+        }
+        tapeIndex += (endEvent - firstEvent) * TAPE_LENGTH;
+        return endEvent;
     }
 
     /** Runs the consecutive jumps from {@code lastEvent} forward on a change of the {@code state}, and returns the next event. */
@@ -164,6 +196,23 @@ final class JumpFilter {
         for (; event >= 0 && isJump(event); event--) {
             t -= TAPE_LENGTH;
             int a = tables.getJumpIndex(codes[event] >> 1);
+            if (a == decayedIndex) {
+                double variance = sign * tape[t + 3];
+                double c0 = h0 * variance;
+                double c1 = h1 * variance;
+                double c2 = h2 * variance;
+                byH0 += computeDot(tape[t + 4], tape[t + 5], tape[t + 6], c0, c1, c2);
+                byH1 += computeDot(tape[t + 5], tape[t + 7], tape[t + 8], c0, c1, c2);
+                byH2 += computeDot(tape[t + 6], tape[t + 8], tape[t + 9], c0, c1, c2);
+                totalVariance += variance;
+                w00 = c0 * h0;
+                w01 = c0 * h1;
+                w02 = c0 * h2;
+                w11 = c1 * h1;
+                w12 = c1 * h2;
+                w22 = c2 * h2;
+                continue;
+            }
             double wk0 = multiplyRow(tape, t, w00, w01, w02);
             double wk1 = multiplyRow(tape, t, w01, w11, w12);
             double wk2 = multiplyRow(tape, t, w02, w12, w22);
@@ -205,6 +254,48 @@ final class JumpFilter {
         return event;
     }
 
+    /** Replaces one vector of columns of the {@code scores} before {@code endScoreIndex} by the innovations. */
+    private void eliminateColumns(
+            int firstEvent, int endEvent, double[] scores, int endScoreIndex, double[] stateScores, int column) {
+        double[] jumps = tables.jumps;
+        int index = basis.lagCount * WIDTH + column;
+        DoubleVector h0 = DoubleVector.broadcast(SPECIES, basis.impulse[size - 3]);
+        DoubleVector h1 = DoubleVector.broadcast(SPECIES, basis.impulse[size - 2]);
+        DoubleVector h2 = DoubleVector.broadcast(SPECIES, basis.impulse[size - 1]);
+        DoubleVector x0 = DoubleVector.fromArray(SPECIES, stateScores, index);
+        DoubleVector x1 = DoubleVector.fromArray(SPECIES, stateScores, index + WIDTH);
+        DoubleVector x2 = DoubleVector.fromArray(SPECIES, stateScores, index + 2 * WIDTH);
+        for (int event = firstEvent, t = tapeIndex, scoreIndex = endScoreIndex;
+                event < endEvent;
+                event++, t += TAPE_LENGTH) {
+            int a = tables.getJumpIndex(codes[event] >> 1);
+            DoubleVector next0 = DoubleVector.broadcast(SPECIES, jumps[a + 6]).mul(x2);
+            next0 = DoubleVector.broadcast(SPECIES, jumps[a + 3]).fma(x1, next0);
+            next0 = DoubleVector.broadcast(SPECIES, jumps[a]).fma(x0, next0);
+            DoubleVector next1 = DoubleVector.broadcast(SPECIES, jumps[a + 7]).mul(x2);
+            next1 = DoubleVector.broadcast(SPECIES, jumps[a + 4]).fma(x1, next1);
+            next1 = DoubleVector.broadcast(SPECIES, jumps[a + 1]).fma(x0, next1);
+            DoubleVector next2 = DoubleVector.broadcast(SPECIES, jumps[a + 8]).mul(x2);
+            next2 = DoubleVector.broadcast(SPECIES, jumps[a + 5]).fma(x1, next2);
+            next2 = DoubleVector.broadcast(SPECIES, jumps[a + 2]).fma(x0, next2);
+            if (isMissing(event)) {
+                scoreIndex -= WIDTH;
+                DoubleVector innovation =
+                        DoubleVector.fromArray(SPECIES, scores, scoreIndex).sub(h0.fma(x0, h1.fma(x1, h2.mul(x2))));
+                innovation.intoArray(scores, scoreIndex);
+                next0 = DoubleVector.broadcast(SPECIES, tape[t]).fma(innovation, next0);
+                next1 = DoubleVector.broadcast(SPECIES, tape[t + 1]).fma(innovation, next1);
+                next2 = DoubleVector.broadcast(SPECIES, tape[t + 2]).fma(innovation, next2);
+            }
+            x0 = next0;
+            x1 = next1;
+            x2 = next2;
+        }
+        x0.intoArray(stateScores, index);
+        x1.intoArray(stateScores, index + WIDTH);
+        x2.intoArray(stateScores, index + 2 * WIDTH);
+    }
+
     /** Adds one column of {@code M g}, and one element of {@code W k}. */
     private void addJumpDerivatives(double[] byJumps, int index, int t, double g0, double g1, double g2, double wk) {
         byJumps[index] += computeDot(tape[t + 4], tape[t + 5], tape[t + 6], g0, g1, g2);
@@ -221,23 +312,5 @@ final class JumpFilter {
         storeRow(matrix, coreIndex, m00, m01, m02);
         storeRow(matrix, coreIndex + WIDTH, m01, m11, m12);
         storeRow(matrix, coreIndex + 2 * WIDTH, m02, m12, m22);
-    }
-
-    private static void storeRow(double[] matrix, int index, double first, double second, double third) {
-        matrix[index] = first;
-        matrix[index + 1] = second;
-        matrix[index + 2] = third;
-    }
-
-    private static double multiplyRow(double[] matrix, int index, double x0, double x1, double x2) {
-        return computeDot(matrix[index], matrix[index + 1], matrix[index + 2], x0, x1, x2);
-    }
-
-    private static double multiplyColumn(double[] matrix, int index, double x0, double x1, double x2) {
-        return computeDot(matrix[index], matrix[index + 3], matrix[index + 6], x0, x1, x2);
-    }
-
-    private static double computeDot(double a0, double a1, double a2, double b0, double b1, double b2) {
-        return fma(a0, b0, fma(a1, b1, a2 * b2));
     }
 }

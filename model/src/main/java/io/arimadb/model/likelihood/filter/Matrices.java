@@ -67,7 +67,9 @@ final class Matrices {
 
     static DD[] multiply(DD[][] matrix, DD[] vector) {
         DD[] product = new DD[matrix.length];
-        Arrays.setAll(product, i -> DoubleDoubles.computeDot(matrix[i], vector));
+        for (int i = 0; i < matrix.length; i++) {
+            product[i] = DoubleDoubles.computeDot(matrix[i], vector);
+        }
         return product;
     }
 

@@ -90,10 +90,10 @@ final class PaddedMatrices {
 
     /** Writes the first {@code rowCount} rows of {@code left right + addend} to {@code target}, which may be {@code addend}. */
     static void multiplyAdd(double[] left, int rowCount, double[] right, double[] addend, double[] target) {
-        multiplyAdd(left, 0, rowCount, right, addend, 0, target);
+        multiplyAdd(left, 0, rowCount, right, addend, 0, target, 0);
     }
 
-    /** As above for the rows from {@code leftIndex} and {@code addendIndex} on. */
+    /** As above for the rows from {@code leftIndex}, {@code addendIndex} and {@code targetIndex} on. */
     static void multiplyAdd(
             double[] left,
             int leftIndex,
@@ -101,7 +101,8 @@ final class PaddedMatrices {
             double[] right,
             double[] addend,
             int addendIndex,
-            double[] target) {
+            double[] target,
+            int targetIndex) {
         for (int column = 0; column < WIDTH; column += SPECIES.length()) {
             DoubleVector row0 = DoubleVector.fromArray(SPECIES, right, column);
             DoubleVector row1 = DoubleVector.fromArray(SPECIES, right, column + WIDTH);
@@ -129,7 +130,7 @@ final class PaddedMatrices {
                         .fma(row6, even);
                 odd = DoubleVector.broadcast(SPECIES, left[leftIndex + index + 7])
                         .fma(row7, odd);
-                even.add(odd).intoArray(target, index + column);
+                even.add(odd).intoArray(target, targetIndex + index + column);
             }
         }
     }

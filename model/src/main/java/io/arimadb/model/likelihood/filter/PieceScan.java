@@ -39,11 +39,12 @@ final class PieceScan {
         this.pieces = pieces;
         this.missingRows = missingRows;
         this.boundaries = boundaries;
-        responseLength = tables.impulses.length / WIDTH;
+        responseLength = tables.responseLength;
     }
 
     /** Adds to the {@code scores} of each piece what {@code startState} and the other pieces cause, if no row is corrected and no input follows. */
     void completeScores(double[] startState, double[] scores) {
+        prefetchBoundaries();
         System.arraycopy(startState, 0, state, 0, WIDTH);
         for (Piece piece : pieces) {
             advanceState(piece);
@@ -104,18 +105,36 @@ final class PieceScan {
         System.arraycopy(range, END_SCORE, boundaries, getIndex(pieces.getLast(), END_SCORE), WIDTH);
     }
 
+    /** The sweeps have evicted them. Independent loads overlap their cache misses, for each of which the scan would wait. */
+    private void prefetchBoundaries() {
+        double sum = 0;
+        int endIndex = getIndex(pieces.getLast(), PieceBoundaries.DOUBLE_COUNT);
+        for (int index = getIndex(pieces.getFirst(), 0); index < endIndex; index += WIDTH) {
+            sum += boundaries[index];
+        }
+        // A store that the compiler cannot remove.
+        excess[0] = sum;
+    }
+
     /** Records the {@link #state} as that at the start of {@code piece}, and replaces it by that at its end. */
     private void advanceState(Piece piece) {
         int startIndex = getIndex(piece, START_STATE);
         System.arraycopy(state, 0, boundaries, startIndex, WIDTH);
         multiplyAdd(
-                boundaries, startIndex, 1, getPower(piece).transposed(), boundaries, getIndex(piece, END_STATE), state);
+                boundaries,
+                startIndex,
+                1,
+                getPower(piece).transposed(),
+                boundaries,
+                getIndex(piece, END_STATE),
+                state,
+                0);
     }
 
     /** Replaces the {@link #excess} at the end of {@code piece} by that at its start, and writes the {@link #laterScore}. */
     private void propagateExcess(Piece piece) {
         addRows(excess, 0, boundaries, getIndex(piece, END_STATE), laterScore, 0);
-        multiplyAdd(laterScore, 0, 1, getPower(piece).matrix(), boundaries, getIndex(piece, START_SCORE), excess);
+        multiplyAdd(laterScore, 0, 1, getPower(piece).matrix(), boundaries, getIndex(piece, START_SCORE), excess, 0);
     }
 
     private void addResponseScores(Piece piece, double[] scores) {
@@ -170,7 +189,7 @@ final class PieceScan {
         return index;
     }
 
-    private ResponseTables.Power getPower(Piece piece) {
-        return tables.getPower(piece.endRow() - piece.firstRow());
+    private BasisMemo.Power getPower(Piece piece) {
+        return tables.basis.memo.getPower(piece.endRow() - piece.firstRow());
     }
 }

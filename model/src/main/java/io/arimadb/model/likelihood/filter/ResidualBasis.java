@@ -23,12 +23,15 @@ import org.hipparchus.util.MathArrays;
  * residual = x[0] + c        next x = A x + h c
  * </pre>
  *
- * The matrices in doubles multiply row vectors from the right. Immutable: callers must not write to its arrays.
+ * The matrices in doubles multiply row vectors from the right. Thread-safe: callers must not write to its arrays.
  */
 final class ResidualBasis {
     static final int CORE_SIZE = 3;
     /** A padded row also holds the correction. */
     static final int MAX_SIZE = WIDTH - 1;
+
+    /** Bounds the memory of an instance: five matrices and the powers of the core in double-double, the padded matrices and the memo. */
+    static final int MAX_DOUBLE_COUNT = 7000 + BasisMemo.MAX_DOUBLE_COUNT;
 
     /** The information of a range is that of endless readings less that of the later ones, so it loses digits if the decay is far longer than the series. */
     private static final int MAX_DECAY_LENGTH_PER_ROW = 256;
@@ -44,6 +47,9 @@ final class ResidualBasis {
 
     final int size;
     final int lagCount;
+
+    /** The index of the core's first element in a padded matrix. */
+    final int coreIndex;
 
     /** From the row filter's predictions, padded to {@link #size}, to these coordinates. */
     final DD[][] fromPredictions;
@@ -73,6 +79,8 @@ final class ResidualBasis {
 
     final double[] scoreToOutputs;
 
+    final BasisMemo memo = new BasisMemo(this);
+
     private final DD[] maPolynomial;
     /** The impulse responses of {@code 1 / theta(B)} and of {@code a(B) / theta(B)}. */
     private final DD[] maResponse;
@@ -88,6 +96,7 @@ final class ResidualBasis {
     private ResidualBasis(ExpandedModel model, DD[] maPolynomial, DD[][] companion, DD[][] coreScale) {
         size = companion.length;
         lagCount = size - CORE_SIZE;
+        coreIndex = lagCount * (WIDTH + 1);
         this.maPolynomial = maPolynomial;
         maResponse = divideByMa(Matrices.resize(new DD[] {DD.ONE}, size + 1));
         correctionResponse = divideByMa(toPolynomial(model.getIntegratedArWeights(), -1, size));
@@ -146,11 +155,11 @@ final class ResidualBasis {
     double[] computePower(int length) {
         int coreLength = Math.max(0, length - lagCount);
         DD[][] core = Matrices.createIdentity(CORE_SIZE);
-        for (int bit = 0; coreLength >> bit > 0; bit++) {
-            if ((coreLength >> bit & 1) == 1) {
-                core = bit < corePowers.size()
-                        ? multiply(core, corePowers.get(bit))
-                        : DoubleDoubles.createZeroMatrix(CORE_SIZE);
+        if ((long) coreLength >> corePowers.size() > 0) {
+            core = DoubleDoubles.createZeroMatrix(CORE_SIZE);
+        } else {
+            for (int bits = coreLength; bits != 0; bits &= bits - 1) {
+                core = multiply(core, corePowers.get(Integer.numberOfTrailingZeros(bits)));
             }
         }
         double[] power = PaddedMatrices.fromMatrix(embedCore(core));

@@ -1,10 +1,12 @@
 package io.arimadb.model.likelihood.filter;
 
+import static io.arimadb.model.likelihood.filter.CoreMatrices.computeDot;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.ZERO;
 import static io.arimadb.model.likelihood.filter.ResidualBasis.CORE_SIZE;
 import static java.lang.Math.fma;
 
+import io.arimadb.model.likelihood.filter.SolverBuffers.Buffer;
 import java.util.Arrays;
 
 /** The constants of a {@link ResidualBasis} after each number of readings. They end where they have decayed. Not thread-safe. */
@@ -20,7 +22,10 @@ final class ResponseTables {
     final ResidualBasis basis;
     final BasisDerivatives derivatives = new BasisDerivatives();
 
-    /** Row {@code L} is {@code A^L h}. It has as many rows as {@link #crosses}. */
+    /** The rows of {@link #impulses} and {@link #crosses}. Later ones count as 0. */
+    final int responseLength;
+
+    /** Row {@code L} is {@code A^L h}. */
     final double[] impulses;
 
     /** Row {@code L} is {@code A'^L cross}. */
@@ -32,39 +37,25 @@ final class ResponseTables {
     /** The derivatives of the log determinant by {@link #jumps}, over -2. */
     final double[] byJumps;
 
-    private final double[] coreTransition = new double[CROSS_OFFSET];
     /** The entries before the last, which is 0. */
     private final int jumpCount;
 
-    private final Power[] powersByLength;
-
-    /** A power of {@code A}. */
-    record Power(double[] matrix, double[] transposed) {}
-
     /** @param blockLength a multiple of {@link PaddedMatrices#WIDTH} that no piece exceeds */
-    ResponseTables(ResidualBasis basis, int blockLength) {
+    ResponseTables(ResidualBasis basis, int blockLength, SolverBuffers buffers) {
         this.basis = basis;
-        powersByLength = new Power[blockLength + 1];
-        Power single = getPower(1);
-        impulses = tabulateResponse(
-                basis.impulse, single.transposed, getPower(WIDTH).transposed, basis.getDecayLength(blockLength));
-        crosses =
-                tabulateResponse(basis.cross, single.matrix, getPower(WIDTH).matrix, basis.getDecayLength(blockLength));
+        responseLength = basis.getDecayLength(blockLength);
+        BasisMemo.Power single = basis.memo.getPower(1);
+        BasisMemo.Power tile = basis.memo.getPower(WIDTH);
+        impulses = buffers.getArray(Buffer.IMPULSES, responseLength * WIDTH);
+        tabulateResponse(basis.impulse, single.transposed(), tile.transposed(), impulses);
+        crosses = buffers.getArray(Buffer.CROSSES, responseLength * WIDTH);
+        tabulateResponse(basis.cross, single.matrix(), tile.matrix(), crosses);
         jumpCount = basis.getDecayLength(blockLength / JUMPS_PER_BLOCK) + 1;
-        jumps = new double[(jumpCount + 1) * JUMP_STRIDE];
-        byJumps = new double[jumps.length];
-        for (int i = 0; i < CORE_SIZE; i++) {
-            jumps[i * CORE_SIZE + i] = 1;
-            System.arraycopy(
-                    basis.step,
-                    (basis.lagCount + i) * WIDTH + basis.lagCount,
-                    coreTransition,
-                    i * CORE_SIZE,
-                    CORE_SIZE);
-        }
-        for (int length = 1; length < jumpCount; length++) {
-            computeJump(length);
-        }
+        int length = (jumpCount + 1) * JUMP_STRIDE;
+        jumps = buffers.getArray(Buffer.JUMPS, length);
+        tabulateJumps();
+        byJumps = buffers.getArray(Buffer.BY_JUMPS, length);
+        Arrays.fill(byJumps, 0, length, 0);
     }
 
     /** Any jump is allowed if the table ends with negligible entries. */
@@ -74,84 +65,143 @@ final class ResponseTables {
                 : blockLength / JUMPS_PER_BLOCK;
     }
 
-    static long estimateDoubleCount(int blockLength, int distinctLengthCount) {
-        return (2L * WIDTH + JUMP_STRIDE + 1) * (blockLength + 4) + 3L * WIDTH * WIDTH * distinctLengthCount;
+    static long estimateDoubleCount(int blockLength) {
+        return (2L * WIDTH + 2 * JUMP_STRIDE / JUMPS_PER_BLOCK) * (blockLength + 2 * JUMPS_PER_BLOCK);
     }
 
     int getJumpIndex(int length) {
         return Math.min(length, jumpCount) * JUMP_STRIDE;
     }
 
-    Power getPower(int length) {
-        if (powersByLength[length] == null) {
-            double[] matrix = basis.computePower(length);
-            powersByLength[length] = new Power(matrix, PaddedMatrices.transpose(matrix));
-        }
-        return powersByLength[length];
-    }
-
     /** Adds the accumulated derivatives to {@code gradient}. It consumes them. */
     void addGradient(WeightGradient gradient) {
-        int lastRowIndex = (basis.size - 1) * WIDTH + basis.lagCount;
+        double a00 = basis.step[basis.coreIndex];
+        double a01 = basis.step[basis.coreIndex + 1];
+        double a02 = basis.step[basis.coreIndex + 2];
+        double a10 = basis.step[basis.coreIndex + WIDTH];
+        double a11 = basis.step[basis.coreIndex + WIDTH + 1];
+        double a12 = basis.step[basis.coreIndex + WIDTH + 2];
+        double a20 = basis.step[basis.coreIndex + 2 * WIDTH];
+        double a21 = basis.step[basis.coreIndex + 2 * WIDTH + 1];
+        double a22 = basis.step[basis.coreIndex + 2 * WIDTH + 2];
+        int lastRowIndex = basis.coreIndex + 2 * WIDTH;
+        double byLastRow0 = derivatives.byStep[lastRowIndex];
+        double byLastRow1 = derivatives.byStep[lastRowIndex + 1];
+        double byLastRow2 = derivatives.byStep[lastRowIndex + 2];
+        // The derivatives by the power of a length, and by the core of the cross vector after one more reading.
+        int entry = (jumpCount - 1) * JUMP_STRIDE;
+        double p00 = byJumps[entry];
+        double p01 = byJumps[entry + 1];
+        double p02 = byJumps[entry + 2];
+        double p10 = byJumps[entry + 3];
+        double p11 = byJumps[entry + 4];
+        double p12 = byJumps[entry + 5];
+        double p20 = byJumps[entry + 6];
+        double p21 = byJumps[entry + 7];
+        double p22 = byJumps[entry + 8];
+        double c0 = 0;
+        double c1 = 0;
+        double c2 = 0;
         double[] byCross = new double[WIDTH];
-        double[] byLaterCross = new double[WIDTH];
-        for (int length = jumpCount - 1; length > 0; length--) {
-            int entry = length * JUMP_STRIDE;
-            double lastCross = crosses[(length - 1) * WIDTH + basis.size - 1];
-            PaddedMatrices.multiplyAdd(byLaterCross, 1, basis.transposedStep, ZERO, byCross);
-            for (int j = 0; j < CORE_SIZE; j++) {
-                double byPower = multiplyElements(
-                        byJumps, entry + 2 * CORE_SIZE, 1, jumps, entry - JUMP_STRIDE + j * CORE_SIZE, 1);
-                derivatives.byStep[lastRowIndex + j] += fma(lastCross, byLaterCross[basis.lagCount + j], byPower);
-                byCross[basis.lagCount + j] += byJumps[entry + CROSS_OFFSET + j];
-                for (int i = 0; i < CORE_SIZE; i++) {
-                    byJumps[entry - JUMP_STRIDE + i * CORE_SIZE + j] +=
-                            multiplyElements(coreTransition, i, CORE_SIZE, byJumps, entry + j, CORE_SIZE);
-                }
+        for (int length = jumpCount - 1; length > 0; length--, entry -= JUMP_STRIDE) {
+            int previous = entry - JUMP_STRIDE;
+            double lastCross = jumps[entry + CROSS_OFFSET + 2];
+            byLastRow0 += fma(lastCross, c0, CoreMatrices.multiplyRow(jumps, previous, p20, p21, p22));
+            byLastRow1 += fma(lastCross, c1, CoreMatrices.multiplyRow(jumps, previous + 3, p20, p21, p22));
+            byLastRow2 += fma(lastCross, c2, CoreMatrices.multiplyRow(jumps, previous + 6, p20, p21, p22));
+            double next00 = byJumps[previous] + computeDot(a00, a10, a20, p00, p10, p20);
+            double next10 = byJumps[previous + 3] + computeDot(a01, a11, a21, p00, p10, p20);
+            p20 = byJumps[previous + 6] + computeDot(a02, a12, a22, p00, p10, p20);
+            p00 = next00;
+            p10 = next10;
+            double next01 = byJumps[previous + 1] + computeDot(a00, a10, a20, p01, p11, p21);
+            double next11 = byJumps[previous + 4] + computeDot(a01, a11, a21, p01, p11, p21);
+            p21 = byJumps[previous + 7] + computeDot(a02, a12, a22, p01, p11, p21);
+            p01 = next01;
+            p11 = next11;
+            double next02 = byJumps[previous + 2] + computeDot(a00, a10, a20, p02, p12, p22);
+            double next12 = byJumps[previous + 5] + computeDot(a01, a11, a21, p02, p12, p22);
+            p22 = byJumps[previous + 8] + computeDot(a02, a12, a22, p02, p12, p22);
+            p02 = next02;
+            p12 = next12;
+            if (length <= basis.lagCount) {
+                byCross[basis.lagCount - length] = multiplyStepRow(-1, c0, c1, c2);
             }
-            System.arraycopy(byCross, 0, byLaterCross, 0, WIDTH);
+            double next0 = multiplyStepRow(0, c0, c1, c2) + byJumps[entry + CROSS_OFFSET];
+            double next1 = multiplyStepRow(1, c0, c1, c2) + byJumps[entry + CROSS_OFFSET + 1];
+            c2 = multiplyStepRow(2, c0, c1, c2) + byJumps[entry + CROSS_OFFSET + 2];
+            c0 = next0;
+            c1 = next1;
         }
+        CoreMatrices.storeRow(derivatives.byStep, lastRowIndex, byLastRow0, byLastRow1, byLastRow2);
+        CoreMatrices.storeRow(byCross, basis.lagCount, c0, c1, c2);
         PaddedMatrices.addMultiple(derivatives.byCross, 0, 1, byCross, 0);
         basis.addGradient(derivatives, gradient);
     }
 
-    private void computeJump(int length) {
-        int entry = length * JUMP_STRIDE;
-        for (int i = 0; i < CORE_SIZE; i++) {
-            jumps[entry + CROSS_OFFSET + i] = crosses[(length - 1) * WIDTH + basis.lagCount + i];
-            for (int j = 0; j < CORE_SIZE; j++) {
-                jumps[entry + i * CORE_SIZE + j] =
-                        multiplyElements(coreTransition, i * CORE_SIZE, 1, jumps, entry - JUMP_STRIDE + j, CORE_SIZE);
-            }
+    /** Multiplies the core columns of {@code A} in a {@code row} that counts from the core's first. Sums in the order of {@link PaddedMatrices#multiplyAdd}. */
+    private double multiplyStepRow(int row, double x0, double x1, double x2) {
+        int index = basis.coreIndex + row * WIDTH;
+        return fma(x2, basis.step[index + 2], x0 * basis.step[index]) + x1 * basis.step[index + 1];
+    }
+
+    private void tabulateJumps() {
+        Arrays.fill(jumps, 0, JUMP_STRIDE, 0);
+        Arrays.fill(jumps, jumpCount * JUMP_STRIDE, (jumpCount + 1) * JUMP_STRIDE, 0);
+        double a00 = basis.step[basis.coreIndex];
+        double a01 = basis.step[basis.coreIndex + 1];
+        double a02 = basis.step[basis.coreIndex + 2];
+        double a10 = basis.step[basis.coreIndex + WIDTH];
+        double a11 = basis.step[basis.coreIndex + WIDTH + 1];
+        double a12 = basis.step[basis.coreIndex + WIDTH + 2];
+        double a20 = basis.step[basis.coreIndex + 2 * WIDTH];
+        double a21 = basis.step[basis.coreIndex + 2 * WIDTH + 1];
+        double a22 = basis.step[basis.coreIndex + 2 * WIDTH + 2];
+        for (int column = 0; column < CORE_SIZE; column++) {
+            jumps[column * (CORE_SIZE + 1)] = 1;
+        }
+        double p00 = 1;
+        double p01 = 0;
+        double p02 = 0;
+        double p10 = 0;
+        double p11 = 1;
+        double p12 = 0;
+        double p20 = 0;
+        double p21 = 0;
+        double p22 = 1;
+        for (int length = 1; length < jumpCount; length++) {
+            double next00 = computeDot(a00, a01, a02, p00, p10, p20);
+            double next10 = computeDot(a10, a11, a12, p00, p10, p20);
+            p20 = computeDot(a20, a21, a22, p00, p10, p20);
+            p00 = next00;
+            p10 = next10;
+            double next01 = computeDot(a00, a01, a02, p01, p11, p21);
+            double next11 = computeDot(a10, a11, a12, p01, p11, p21);
+            p21 = computeDot(a20, a21, a22, p01, p11, p21);
+            p01 = next01;
+            p11 = next11;
+            double next02 = computeDot(a00, a01, a02, p02, p12, p22);
+            double next12 = computeDot(a10, a11, a12, p02, p12, p22);
+            p22 = computeDot(a20, a21, a22, p02, p12, p22);
+            p02 = next02;
+            p12 = next12;
+            int entry = length * JUMP_STRIDE;
+            CoreMatrices.storeRow(jumps, entry, p00, p01, p02);
+            CoreMatrices.storeRow(jumps, entry + 3, p10, p11, p12);
+            CoreMatrices.storeRow(jumps, entry + 6, p20, p21, p22);
+            int index = (length - 1) * WIDTH + basis.lagCount;
+            CoreMatrices.storeRow(jumps, entry + CROSS_OFFSET, crosses[index], crosses[index + 1], crosses[index + 2]);
         }
     }
 
-    private static double multiplyElements(
-            double[] left, int leftIndex, int leftStride, double[] right, int rightIndex, int rightStride) {
-        return fma(
-                left[leftIndex],
-                right[rightIndex],
-                fma(
-                        left[leftIndex + leftStride],
-                        right[rightIndex + rightStride],
-                        left[leftIndex + 2 * leftStride] * right[rightIndex + 2 * rightStride]));
-    }
-
-    /** Returns {@code first} times each power of {@code step}. {@code tileStep} is the power {@link PaddedMatrices#WIDTH}. */
-    private static double[] tabulateResponse(double[] first, double[] step, double[] tileStep, int rowCount) {
-        double[] table = new double[rowCount * WIDTH];
-        double[] row = first;
-        for (int index = 0; index < WIDTH * WIDTH; index += WIDTH) {
-            System.arraycopy(row, 0, table, index, WIDTH);
-            row = PaddedMatrices.multiplyVector(row, step, ZERO);
+    /** Writes {@code first} times each power of {@code step}. {@code tileStep} is the power {@link PaddedMatrices#WIDTH}. */
+    private void tabulateResponse(double[] first, double[] step, double[] tileStep, double[] table) {
+        System.arraycopy(first, 0, table, 0, WIDTH);
+        for (int index = WIDTH; index < WIDTH * WIDTH; index += WIDTH) {
+            PaddedMatrices.multiplyAdd(table, index - WIDTH, 1, step, ZERO, 0, table, index);
         }
-        double[] tile = Arrays.copyOf(table, WIDTH * WIDTH);
-        double[] next = new double[tile.length];
-        for (int index = tile.length; index < table.length; index += tile.length) {
-            PaddedMatrices.multiplyAdd(tile, WIDTH, tileStep, ZERO, next);
-            System.arraycopy(next, 0, tile, 0, tile.length);
-            System.arraycopy(tile, 0, table, index, tile.length);
+        for (int index = WIDTH * WIDTH; index < responseLength * WIDTH; index += WIDTH * WIDTH) {
+            PaddedMatrices.multiplyAdd(table, index - WIDTH * WIDTH, WIDTH, tileStep, ZERO, 0, table, index);
         }
-        return table;
     }
 }

@@ -51,6 +51,7 @@ final class SparseBatch {
     private static final int MAX_SHARING_COUNT = 32;
 
     private final ChunkValues chunk;
+    private final BasisCache bases;
     private final int budgetRowCount;
     /** Has the longest history of the batch. */
     private final TaskInput input;
@@ -59,10 +60,11 @@ final class SparseBatch {
     private final Optional<MissingRows> missing;
     private final List<Request> requests = new ArrayList<>();
     private final Map<WindowLayout.Key, WindowLayout> layouts = new HashMap<>();
-    private int maxTapeLength;
+    private final SolverBuffers buffers = new SolverBuffers();
 
     private SparseBatch(ChunkValues chunk, Request first) {
         this.chunk = chunk;
+        bases = BasisCache.of(chunk);
         budgetRowCount = getBudgetRowCount(chunk.getRowCount());
         input = first.input();
         differencePeriods = first.model().spec.order().listDifferencePeriods();
@@ -89,7 +91,9 @@ final class SparseBatch {
                 + 3 * (budgetRowCount / MIN_ROWS_PER_MISSING_ROW + historyLength)
                 + 2L * LANE_COUNT * PieceBoundaries.DOUBLE_COUNT * blockCount
                 + 3L * LANE_COUNT * (blockLength + PaddedMatrices.WIDTH)
-                + ResponseTables.estimateDoubleCount(blockLength, blockCount);
+                + ResponseTables.estimateDoubleCount(blockLength)
+                + ResidualBasis.MAX_DOUBLE_COUNT
+                + EventPlan.estimateTransferDoubleCount(rowCount + historyLength);
     }
 
     /** Returns the results of those {@code requests} for which the row filter is neither faster nor more accurate, by identity. */
@@ -132,7 +136,7 @@ final class SparseBatch {
         Map<SparseEvaluation, Request> pending = new LinkedHashMap<>();
         long heldCount = 0;
         for (Request request : requests) {
-            Optional<ResidualBasis> basis = ResidualBasis.of(request.model(), request.seriesRowCount());
+            Optional<ResidualBasis> basis = bases.findBasis(request.model(), request.seriesRowCount());
             List<WindowLayout> windowLayouts =
                     basis.map(found -> findLayouts(request, found, missingRows)).orElse(List.of());
             if (windowLayouts.isEmpty()) {
@@ -152,7 +156,7 @@ final class SparseBatch {
         runEvaluations(pending, results);
     }
 
-    /** Returns one for each window and makes room on the tape, or returns none if a window exceeds a limit. */
+    /** Returns one for each window, or none if a window exceeds a limit. */
     private List<WindowLayout> findLayouts(Request request, ResidualBasis basis, MissingRows missingRows) {
         List<WindowLayout> windowLayouts = new ArrayList<>();
         long tapeLength = 0;
@@ -167,21 +171,20 @@ final class SparseBatch {
                     key -> new WindowLayout(key, missingRows, chunk.getRowCount()));
             windowLayouts.add(layout);
             for (int index = 0; index < ranges.size(); index++) {
-                tapeLength = Math.max(tapeLength, layout.getPlan(index, basis).getTapeLength(basis.size));
+                tapeLength =
+                        Math.max(tapeLength, layout.getPlan(index, basis).getTapeLength(basis.size, request.version()));
             }
         }
         if (tapeLength > (long) budgetRowCount * MAX_TAPE_LENGTH_PER_ROW) {
             return List.of();
         }
-        maxTapeLength = Math.max(maxTapeLength, (int) tapeLength);
         return windowLayouts;
     }
 
     /** Removes the evaluations from {@code pending}. */
     private void runEvaluations(Map<SparseEvaluation, Request> pending, Map<Request, Result> results) {
         sweepWindows(pending.keySet().stream(), SparseWindow::computeScores);
-        double[] tape = new double[maxTapeLength];
-        pending.keySet().forEach(evaluation -> evaluation.solveWindows(tape));
+        pending.keySet().forEach(evaluation -> evaluation.solveWindows(buffers));
         sweepWindows(pending.keySet().stream().filter(SparseEvaluation::needsSums), SparseWindow::addSums);
         pending.forEach(
                 (evaluation, request) -> evaluation.computeResult().ifPresent(result -> results.put(request, result)));

@@ -63,10 +63,10 @@ final class SparseEvaluation {
         return windows;
     }
 
-    /** Runs between the two sweeps, and overwrites {@code tape}. */
-    void solveWindows(double[] tape) {
-        ResponseTables tables = new ResponseTables(basis, blockLength);
-        windows.forEach(window -> window.solveRanges(tables, tape));
+    /** Runs between the two sweeps, and overwrites {@code buffers}. */
+    void solveWindows(SolverBuffers buffers) {
+        ResponseTables tables = new ResponseTables(basis, blockLength, buffers);
+        windows.forEach(window -> window.solveRanges(tables, request.version, buffers));
         if (request.needsSums) {
             tables.addGradient(tableGradient);
         }

@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
@@ -91,8 +92,8 @@ final class SparseWindow {
         takeBlocks(tile).forEach(block -> sweep.computeScores(tile, block, values, boundaries));
     }
 
-    /** Adds the main part of the log determinant's derivatives to {@code tables}. Overwrites {@code tape}. */
-    void solveRanges(ResponseTables tables, double[] tape) {
+    /** Adds the main part of the log determinant's derivatives to {@code tables}. */
+    void solveRanges(ResponseTables tables, EstimatorVersion version, SolverBuffers buffers) {
         blockIndex = 0;
         for (int index = 0; index < layout.ranges.size(); index++) {
             Blocking.checkInterrupted();
@@ -105,7 +106,7 @@ final class SparseWindow {
             solveRange(
                     range,
                     new PieceScan(tables, pieces, layout.missingRows, boundaries),
-                    new InformationFilter(tables, layout.getPlan(index, basis), tape, values, endIndex));
+                    new InformationFilter(tables, layout.getPlan(index, basis), version, buffers, values, endIndex));
         }
     }
 
