@@ -39,7 +39,7 @@ final class Likelihoods {
         UndeterminedLags lags = UndeterminedLags.find(series, spec, options.version());
         return lags.correctSums(
                 order.isSeasonal()
-                        ? GapSolver.createSequential(series, spec, lags)
+                        ? GapSolver.createSequential(series, spec, lags, options.version())
                         : new SequentialFilter(series, spec));
     }
 

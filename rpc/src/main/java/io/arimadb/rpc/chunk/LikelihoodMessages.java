@@ -117,6 +117,10 @@ final class LikelihoodMessages {
                                         segment.unobservedPhases().toByteArray()))
                                 .build()))
                 .setSeriesRowCount(task.seriesRowCount())
+                .setEstimatorVersion(
+                        task.version().isAtLeast(EstimatorVersion.THIRD)
+                                ? task.version().toMessage()
+                                : 0)
                 .build();
     }
 
@@ -135,7 +139,8 @@ final class LikelihoodMessages {
                 GapSolverTask.Phase.valueOf(message.getPhase().name()),
                 message.getHistoryLength(),
                 message.getSolverBytes(),
-                message.getSeriesRowCount());
+                message.getSeriesRowCount(),
+                EstimatorVersion.fromMessage(message.getEstimatorVersion()));
     }
 
     static GapResidualsMessage toMessage(GapResiduals task) {

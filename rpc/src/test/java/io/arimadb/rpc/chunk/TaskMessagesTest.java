@@ -99,7 +99,8 @@ class TaskMessagesTest {
                     phase,
                     900,
                     1L << 32,
-                    1L << 33);
+                    1L << 33,
+                    phase == GapSolverTask.Phase.WHOLE ? EstimatorVersion.SECOND : EstimatorVersion.THIRD);
             assertThat(copyThroughBytes(task)).isEqualTo(task);
         }
         SegmentDifferences differences = new SegmentDifferences(new Differencing(List.of(1, 48)), new GapRule(384, 48));

@@ -14,6 +14,7 @@ import java.util.Arrays;
  *   <li>A <i>run</i> is a sequence of columns that each start one row earlier. Inside two runs, a product is that of the preceding
  *       columns plus one term.
  *   <li>The product of columns that are further apart than the responses are long is 0.
+ *   <li>A missing reading whose response ends within the block is <i>interior</i>. Its products depend only on the lag, so a {@link ResponseCorrelation} has them.
  * </ul>
  *
  * <p>Every method that adds adjoints is the reverse-mode derivative of another one.
@@ -25,6 +26,8 @@ final class BlockDesign {
     private final int rowCount;
     private final int missingCount;
     private final int columnCount;
+    /** The columns from this one up to {@link #missingCount} are interior. */
+    private final int firstInterior;
 
     /** The row at which each column starts. */
     private final int[] delays;
@@ -34,7 +37,9 @@ final class BlockDesign {
     /** Each column's element at the block's last row. */
     private final double[] lastElements;
 
-    /** A row for each column up to the start of the last run. */
+    /** The columns up to the start of the last run. */
+    private final int weightCount;
+    /** A row for each of those that is not interior. */
     private final Matrix weights;
 
     private final VectorLoops loops = new VectorLoops();
@@ -50,21 +55,35 @@ final class BlockDesign {
         columnCount = delays.length;
         runEnds = new int[columnCount];
         lastElements = new double[columnCount];
-        int weightCount = columnCount;
+        int lastRunEnd = columnCount;
         for (int column = columnCount - 1; column >= 0; column--) {
             int next = column + 1;
             boolean isLast = next == columnCount || next == missingCount || delays[next] != delays[column] - 1;
             runEnds[column] = isLast ? next : runEnds[next];
-            weightCount = runEnds[column] == columnCount ? next : weightCount;
+            lastRunEnd = runEnds[column] == columnCount ? next : lastRunEnd;
             lastElements[column] = getTable(column).values[getIndex(column, rowCount - 1)];
         }
-        weights = Matrix.createZero(weightCount, stateSize);
+        weightCount = lastRunEnd;
+        firstInterior = responses.wholeCorrelations().isEmpty()
+                ? missingCount
+                : countLaterRows(delays, missingCount, rowCount - responses.getLength());
+        weights = Matrix.createZero(
+                weightCount > missingCount ? getWeightRow(weightCount) : Math.min(weightCount, firstInterior),
+                stateSize);
         computeWeights();
     }
 
     /** Returns the end of the columns whose product with {@code column} is not 0. */
-    int getBandEnd(int column) {
+    private int getBandEnd(int column) {
         return countColumnsReaching(delays[column]);
+    }
+
+    /** Returns the number of leading columns after which all are 0 from {@code row} on. Takes the constructor's arguments. */
+    static int countColumnsReaching(Responses responses, int[] delays, int missingCount, int row) {
+        int minDelay = row - responses.getLength();
+        return minDelay < responses.model().getStateSize()
+                ? delays.length
+                : countLaterRows(delays, missingCount, minDelay);
     }
 
     /** Writes the upper triangle of the Gram matrix to {@code products}, which must be 0. */
@@ -73,12 +92,16 @@ final class BlockDesign {
         for (int i = 0; i < columnCount; i++) {
             for (int j = i, bandEnd = getBandEnd(i); j < bandEnd; j = runEnds[j]) {
                 int end = Math.min(bandEnd, runEnds[j]);
+                if (isInterior(i)) {
+                    getWholeCorrelation(j).copyProducts(delays[i] - delays[j], data, products.getIndex(i, j), end - j);
+                    continue;
+                }
                 int first = j + countDirectProducts(i, j, end);
                 if (first > j) {
                     getTable(j)
                             .addCorrelation(
                                     new Range(data, products.getIndex(i, j), first - j),
-                                    weights.getRow(i),
+                                    weights.getRow(getWeightRow(i)),
                                     delays[i] - delays[j]);
                 }
                 if (first < end) {
@@ -102,13 +125,17 @@ final class BlockDesign {
         for (int i = columnCount - 1; i >= 0; i--) {
             for (int j = i, bandEnd = getBandEnd(i); j < bandEnd; j = runEnds[j]) {
                 int end = Math.min(bandEnd, runEnds[j]);
+                if (isInterior(i)) {
+                    getWholeCorrelation(j).addAdjoints(delays[i] - delays[j], data, covariance.getIndex(i, j), end - j);
+                    continue;
+                }
                 int first = j + countDirectProducts(i, j, end);
                 if (first > j) {
                     getTable(j)
                             .addCorrelationAdjoints(
                                     new Range(data, covariance.getIndex(i, j), first - j),
-                                    weights.getRow(i),
-                                    byWeights.getRow(i),
+                                    weights.getRow(getWeightRow(i)),
+                                    byWeights.getRow(getWeightRow(i)),
                                     delays[i] - delays[j]);
                 }
                 if (first < end) {
@@ -156,6 +183,19 @@ final class BlockDesign {
         return column < missingCount ? responses.readingCorrelation() : responses.stateCorrelation();
     }
 
+    private ResponseCorrelation getWholeCorrelation(int column) {
+        return responses.wholeCorrelations().get(column < missingCount ? 0 : 1);
+    }
+
+    private boolean isInterior(int column) {
+        return column >= firstInterior && column < missingCount;
+    }
+
+    /** {@code column} is not interior. */
+    private int getWeightRow(int column) {
+        return column < missingCount ? column : column - (missingCount - firstInterior);
+    }
+
     /** Returns the index in its table of a column's element at {@code row}. */
     private int getIndex(int column, int row) {
         return getTable(column).getIndex(row - delays[column]);
@@ -165,12 +205,12 @@ final class BlockDesign {
         return new Range(table, getIndex(column, rowCount), stateSize);
     }
 
-    /** Returns the number of leading columns after which all are 0 from {@code row} on. */
     private int countColumnsReaching(int row) {
-        int minDelay = row - responses.getLength();
-        if (minDelay < stateSize) {
-            return columnCount;
-        }
+        return countColumnsReaching(responses, delays, missingCount, row);
+    }
+
+    /** Returns how many of the first {@code missingCount} of {@code delays} exceed {@code minDelay}. */
+    private static int countLaterRows(int[] delays, int missingCount, int minDelay) {
         int low = 0;
         for (int high = missingCount; low < high; ) {
             int middle = (low + high) >>> 1;
@@ -204,28 +244,35 @@ final class BlockDesign {
     /** Element {@code k} of the running sums is a column's product with the state response, delayed by {@code k} more rows. */
     private void computeWeights() {
         double[] reversedSums = new double[stateSize];
-        for (int column = 0; column < weights.rowCount(); column++) {
+        for (int column = 0; column < weightCount; column++) {
+            if (isInterior(column)) {
+                continue;
+            }
             if (column == missingCount) {
                 Arrays.fill(reversedSums, 0);
             }
             getCorrelation(column).addSums(reversedSums, countSummedElements(column), countElements(column));
             ma.addTransposedProduct(
-                    weights.getRow(column), Range.of(reversedSums).copyReversed());
+                    weights.getRow(getWeightRow(column)), Range.of(reversedSums).copyReversed());
         }
     }
 
     private void addWeightAdjoints(Matrix byWeights, double[] byMa) {
         Range bySums = Range.of(new double[stateSize]);
-        for (int column = weights.rowCount() - 1; column >= 0; column--) {
+        for (int column = weightCount - 1; column >= 0; column--) {
             if (column == missingCount - 1) {
                 Arrays.fill(bySums.array(), 0);
             }
-            ma.addProduct(bySums, byWeights.getRow(column));
+            if (isInterior(column)) {
+                continue;
+            }
+            int row = getWeightRow(column);
+            ma.addProduct(bySums, byWeights.getRow(row));
             getCorrelation(column)
                     .addAdjoints(bySums.copyReversed(), countSummedElements(column), countElements(column));
-            double[] sums = weights.getRow(column).toArray();
+            double[] sums = weights.getRow(row).toArray();
             responses.model().divideByTransposedMa(sums, stateSize);
-            addMaAdjoints(byMa, Range.of(sums), byWeights.getRow(column));
+            addMaAdjoints(byMa, Range.of(sums), byWeights.getRow(row));
         }
     }
 

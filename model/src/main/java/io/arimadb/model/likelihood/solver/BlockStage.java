@@ -21,11 +21,16 @@ record BlockStage(Block block, int[] startRows, RowSource rows, BlockSignals sig
     }
 
     @Override
+    public IntUnaryOperator findBandEnds() {
+        int[] delays = Ints.concat(listMissingRows(), startRows);
+        return variable -> BlockDesign.countColumnsReaching(responses, delays, block.missingCount(), delays[variable]);
+    }
+
+    @Override
     public Problem formulate(QuadraticForm form) {
         SolverModel model = responses.model();
         int rowCount = block.rowCount();
-        int[] missingRows = rows.listMissingOffsets(block.firstRow(), rowCount);
-        Ints.reverse(missingRows);
+        int[] missingRows = listMissingRows();
         BlockDesign design =
                 new BlockDesign(responses, rowCount, Ints.concat(missingRows, startRows), missingRows.length);
         design.writeProducts(form.matrix());
@@ -48,13 +53,14 @@ record BlockStage(Block block, int[] startRows, RowSource rows, BlockSignals sig
         return new BlockProblem(this, missingRows, design, endOffset);
     }
 
+    private int[] listMissingRows() {
+        int[] missingRows = rows.listMissingOffsets(block.firstRow(), block.rowCount());
+        Ints.reverse(missingRows);
+        return missingRows;
+    }
+
     private record BlockProblem(BlockStage stage, int[] missingRows, BlockDesign design, double[] endOffset)
             implements Problem {
-        @Override
-        public int getBandEnd(int variable) {
-            return design.getBandEnd(variable);
-        }
-
         @Override
         public Matrix buildTransition() {
             return stage.block.hasEndState() ? design.buildTransition() : Matrix.createZero(0, 0);
@@ -69,9 +75,12 @@ record BlockStage(Block block, int[] startRows, RowSource rows, BlockSignals sig
         public void addSums(Solution solution, SolverSums sums) {
             sums.residualCount += stage.block.rowCount() - missingRows.length;
             addSse(solution.variables().mean(), solution.endScore(), sums);
+            if (!sums.hasDeterminant) {
+                return;
+            }
             double[] byMa = sums.logDeterminantGradient.byMa;
             design.addProductAdjoints(solution.variables().covariance(), byMa);
-            if (stage.block.hasEndState()) {
+            if (stage.block.hasEndState() && !solution.later().isZero()) {
                 design.addTransitionAdjoints(solution.transitionAdjoint(), byMa);
             }
         }

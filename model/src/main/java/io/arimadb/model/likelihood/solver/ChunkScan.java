@@ -79,7 +79,7 @@ final class ChunkScan {
         List<ChunkStage> stages = IntStream.range(0, series.getChunkCount())
                 .mapToObj(index -> new ChunkStage(this, index, stateSize))
                 .toList();
-        SolverSums sums = new SolverSums(stateSize);
+        SolverSums sums = new SolverSums(stateSize, true);
         new StageSolver().solve(stages, Estimate.createZero(stateSize), QuadraticForm.createZero(stateSize), sums);
         return new SolverResult(total.sums(), total.errors().add(sums.errors));
     }

@@ -1,6 +1,8 @@
 package io.arimadb.model.likelihood.solver;
 
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.EstimatorVersion;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
@@ -20,10 +22,9 @@ import java.util.stream.IntStream;
 /**
  * Runs the solver on all chunks of a series at once. Each chunk is seeded from the rows before it, if the MA terms decay soon enough
  * and the seeded states equal the predecessors' end states. Otherwise a {@link ChunkScan} gives the true states. A series of
- * many short segments, such as pooled ones, needs no states: one chunk evaluates a whole segment.
+ * many short segments, such as pooled ones, needs no states: one chunk evaluates a whole segment. Not thread-safe.
  */
-record ChunkedSolver(
-        ChunkedSeries series, LikelihoodSpec spec, UndeterminedLags lags, boolean seedsStates, PassListener listener) {
+final class ChunkedSolver {
 
     private static final double DECAYED_WEIGHT = 1e-10;
     private static final double MAX_MISMATCH = 1e-8;
@@ -35,6 +36,29 @@ record ChunkedSolver(
 
     /** Gaps slow the decay, so a seed that failed is repeated with this many times the rows. */
     private static final int SEED_GROWTH = 3;
+
+    private final ChunkedSeries series;
+    private final LikelihoodSpec spec;
+    private final UndeterminedLags lags;
+    private final FitOptions options;
+    private final PassListener listener;
+    /** False once a measurement has shown that a moderate bound on the memory is at most twice too high. */
+    private boolean measuresBytes = true;
+    /** How much longer than its estimate the last seed had to be. */
+    private int seedFactor = 1;
+
+    ChunkedSolver(
+            ChunkedSeries series,
+            LikelihoodSpec spec,
+            UndeterminedLags lags,
+            FitOptions options,
+            PassListener listener) {
+        this.series = series;
+        this.spec = spec;
+        this.lags = lags;
+        this.options = options;
+        this.listener = listener;
+    }
 
     SolverResult evaluate(double[] coefficients) {
         Optional<SegmentLengths> lengths = SegmentLengthTask.findShortSegments(series);
@@ -49,15 +73,17 @@ record ChunkedSolver(
                     .sums()));
         }
         int historyLength = StagePlan.getHistoryLength(spec.order());
-        long maxSeedLength = Math.min(MAX_SEED_ROWS, (long) MAX_SEED_CHUNKS * getMaxChunkRowCount());
-        for (double length = historyLength + computeDecayLength(coefficients);
-                seedsStates && length <= maxSeedLength;
-                length *= SEED_GROWTH) {
-            TaskResult pass = series.runTask(createTask(coefficients, Phase.SEEDED, roundUp(length)), List.of());
+        double seedLength = estimateSeedLength(coefficients);
+        for (int factor = seedFactor * seedLength <= getMaxSeedLength() ? seedFactor : 1;
+                options.seedStates() && factor * seedLength <= getMaxSeedLength();
+                factor *= SEED_GROWTH) {
+            TaskResult pass =
+                    series.runTask(createTask(coefficients, Phase.SEEDED, roundUp(factor * seedLength)), List.of());
             SolverResult result = SolverResult.decode(pass.sums());
             double mismatch = computeMismatch(pass.chunkOutputs(), result.sums().getResidualVariance());
             result = reportPass(new SolverResult(result.sums().withBoundaryMismatch(mismatch), result.errors()));
             if (mismatch <= MAX_MISMATCH || !result.isAccurate()) {
+                seedFactor = options.version().isAtLeast(EstimatorVersion.THIRD) ? factor : 1;
                 return result;
             }
         }
@@ -80,7 +106,8 @@ record ChunkedSolver(
                 phase,
                 historyLength,
                 bytes,
-                phase == Phase.SEGMENTS ? series.getRowCount() : 0);
+                phase == Phase.SEGMENTS ? series.getRowCount() : 0,
+                options.version());
         long bound = phase == Phase.SEGMENTS
                 ? SolverCost.estimateBytes(
                         spec.order(),
@@ -90,12 +117,22 @@ record ChunkedSolver(
         bound += lags.count() == 0
                 ? 0
                 : SolverCost.estimateProjectionBytes(spec.order(), (long) getMaxChunkRowCount() + historyLength);
-        if (bound <= MAX_UNMEASURED_BYTES || phase == Phase.TRANSFER || phase == Phase.SCANNED) {
+        if (bound <= MAX_UNMEASURED_BYTES || !measuresBytes || phase == Phase.TRANSFER || phase == Phase.SCANNED) {
             return tasks.apply(bound);
         }
-        return tasks.apply(series.runTask(tasks.apply(GapSolverTask.MEASURE_BYTES), List.of()).chunkOutputs().stream()
+        long measured = series.runTask(tasks.apply(GapSolverTask.MEASURE_BYTES), List.of()).chunkOutputs().stream()
                 .mapToLong(output -> (long) output[0])
-                .reduce(1, Math::max));
+                .reduce(1, Math::max);
+        measuresBytes = measured <= bound / 2 || bound > 2 * MAX_UNMEASURED_BYTES;
+        return tasks.apply(measured);
+    }
+
+    private double estimateSeedLength(double[] coefficients) {
+        return StagePlan.getHistoryLength(spec.order()) + computeDecayLength(coefficients);
+    }
+
+    private long getMaxSeedLength() {
+        return Math.min(MAX_SEED_ROWS, (long) MAX_SEED_CHUNKS * getMaxChunkRowCount());
     }
 
     private int getMaxChunkRowCount() {

@@ -1,6 +1,7 @@
 package io.arimadb.model.likelihood.solver;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
@@ -43,11 +44,13 @@ public final class GapSolver implements Likelihood {
     }
 
     /** Returns a likelihood that reads the rows on the calling thread, in bounded memory and regardless of the chunks. */
-    public static GapSolver createSequential(ChunkedSeries series, LikelihoodSpec spec, UndeterminedLags lags) {
+    public static GapSolver createSequential(
+            ChunkedSeries series, LikelihoodSpec spec, UndeterminedLags lags, EstimatorVersion version) {
         return new GapSolver(
                 series,
                 spec,
-                coefficients -> RangeEvaluation.evaluateSeries(series, spec, lags, coefficients, new StageSolver()));
+                coefficients ->
+                        RangeEvaluation.evaluateSeries(series, spec, lags, coefficients, new StageSolver(), version));
     }
 
     /** Returns a likelihood that runs {@link GapSolverTask}s on the chunks. */
@@ -57,8 +60,7 @@ public final class GapSolver implements Likelihood {
             UndeterminedLags lags,
             FitOptions options,
             PassListener listener) {
-        return new GapSolver(
-                series, spec, new ChunkedSolver(series, spec, lags, options.seedStates(), listener)::evaluate);
+        return new GapSolver(series, spec, new ChunkedSolver(series, spec, lags, options, listener)::evaluate);
     }
 
     @Override

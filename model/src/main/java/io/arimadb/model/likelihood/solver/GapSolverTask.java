@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.solver;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.RangeEvaluation.Outcome;
@@ -30,7 +31,8 @@ public record GapSolverTask(
         Phase phase,
         int historyLength,
         long solverBytes,
-        long seriesRowCount)
+        long seriesRowCount,
+        EstimatorVersion version)
         implements ChunkTask {
     /** Makes the task output the bytes that it would need for the chunk, and evaluate nothing. */
     static final long MEASURE_BYTES = 0;
@@ -117,12 +119,14 @@ public record GapSolverTask(
         long windowStart = firstRow - input.historyRows().getRowCount();
         long endRow = windowStart + window.getRowCount();
         RowSource rows = new RowSource(window, windowStart);
+        StageSolver solver = new StageSolver();
         RangeEvaluation evaluation = phase == Phase.SEGMENTS
-                ? createEvaluation(rows, findSegments(rows, windowStart, firstRow, endRow))
-                : createEvaluation(rows, windowStart, phase == Phase.SEEDED ? windowStart : firstRow, endRow);
+                ? createEvaluation(rows, solver, findSegments(rows, windowStart, firstRow, endRow))
+                : createEvaluation(rows, solver, windowStart, phase == Phase.SEEDED ? windowStart : firstRow, endRow);
         if (solverBytes == MEASURE_BYTES) {
             long historyBytes = phase == Phase.SEEDED
-                    ? createEvaluation(rows, windowStart, windowStart, firstRow).estimateBytes()
+                    ? createEvaluation(rows, solver, windowStart, windowStart, firstRow)
+                            .estimateBytes()
                     : 0;
             return new TaskResult(createZeroSums(), List.of(new double[] {
                 (double) Math.max(evaluation.estimateBytes(), historyBytes)
@@ -136,7 +140,7 @@ public record GapSolverTask(
                 Outcome whole = evaluation.evaluate();
                 SolverResult wholeResult = whole.result();
                 double[] endProjection = StateProjection.project(whole.endState());
-                Outcome history = createEvaluation(rows, windowStart, windowStart, firstRow)
+                Outcome history = createEvaluation(rows, solver, windowStart, windowStart, firstRow)
                         .evaluate();
                 yield new TaskResult(
                         wholeResult.subtract(history.result()).encode(),
@@ -156,8 +160,9 @@ public record GapSolverTask(
         };
     }
 
-    private RangeEvaluation createEvaluation(RowSource rows, long windowStart, long firstRow, long endRow) {
-        return createEvaluation(rows, new Extent(windowStart, firstRow, endRow, phase != Phase.WHOLE));
+    private RangeEvaluation createEvaluation(
+            RowSource rows, StageSolver solver, long windowStart, long firstRow, long endRow) {
+        return createEvaluation(rows, solver, new Extent(windowStart, firstRow, endRow, phase != Phase.WHOLE));
     }
 
     /** Returns the rows from the last row of a long gap before the chunk to the last in it, or to the ends of the series. */
@@ -171,7 +176,7 @@ public record GapSolverTask(
         return new double[SolverResult.countDoubles(coefficients.length())];
     }
 
-    private RangeEvaluation createEvaluation(RowSource rows, Extent extent) {
-        return new RangeEvaluation(spec, lags, coefficients.toArray(), rows, extent, new StageSolver());
+    private RangeEvaluation createEvaluation(RowSource rows, StageSolver solver, Extent extent) {
+        return new RangeEvaluation(spec, lags, coefficients.toArray(), rows, extent, solver, version);
     }
 }

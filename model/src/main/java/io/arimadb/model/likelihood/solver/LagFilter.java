@@ -18,6 +18,8 @@ record LagFilter(double[] weights, int[] lags) {
     /** Up to this degree, a recursion keeps its last outputs in registers. */
     private static final int MAX_REGISTER_DEGREE = 3;
 
+    static final LagFilter IDENTITY = new LagFilter(new double[] {1}, new int[] {0});
+
     /** Returns {@code 1 - B^period}. */
     static LagFilter createDifference(int period) {
         double[] weights = new double[period + 1];

@@ -2,15 +2,26 @@ package io.arimadb.model.likelihood.solver;
 
 import io.arimadb.model.likelihood.Range;
 import io.arimadb.model.likelihood.VectorLoops;
+import io.arimadb.model.series.ChunkValues;
 import java.nio.DoubleBuffer;
+import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /** A mutable view of a matrix in {@code data}. Methods that work on whole rows require a {@code columnStride} of 1. */
 record Matrix(double[] data, int offset, int rowCount, int columnCount, int rowStride, int columnStride) {
     private static final int TILE_LENGTH = 16;
+    private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
+    private static final int WIDTH = SPECIES.length();
 
     static Matrix createZero(int rowCount, int columnCount) {
         return new Matrix(
                 new double[Math.multiplyExact(rowCount, columnCount)], 0, rowCount, columnCount, columnCount, 1);
+    }
+
+    /** Returns zeros that must not be changed, since all rows share one array. */
+    static Matrix createReadOnlyZero(int rowCount, int columnCount) {
+        return new Matrix(new double[columnCount], 0, rowCount, columnCount, 0, 1);
     }
 
     /** The inverse of {@link #writeUpperTriangle}. */
@@ -90,6 +101,12 @@ record Matrix(double[] data, int offset, int rowCount, int columnCount, int rowS
         }
     }
 
+    void clear() {
+        for (int row = 0; row < rowCount; row++) {
+            Arrays.fill(data, getIndex(row, 0), getIndex(row, columnCount), 0);
+        }
+    }
+
     /** Copies the upper triangle to the lower one. */
     void mirrorUpperTriangle() {
         Matrix transposed = transpose();
@@ -113,6 +130,30 @@ record Matrix(double[] data, int offset, int rowCount, int columnCount, int rowS
         VectorLoops.addMultiple(data, getIndex(row, 0), factor, data, getIndex(sourceRow, 0), columnCount);
     }
 
+    /** Subtracts {@code factors.get(0, k)} times row {@code firstRow + k} from {@code row}, for ascending {@code k}. {@code row} is not among those. */
+    void subtractRowMultiples(int row, Matrix factors, int firstRow) {
+        int target = getIndex(row, 0);
+        int source = getIndex(firstRow, 0);
+        if (columnCount < WIDTH) {
+            for (int k = 0; k < factors.columnCount; k++) {
+                VectorLoops.addMultiple(data, target, -factors.get(0, k), data, source + k * rowStride, columnCount);
+            }
+            return;
+        }
+        // The last vector can overlap the others, so it is computed first and stored last.
+        int lastColumn = columnCount - WIDTH;
+        double[] last = Arrays.copyOfRange(data, target + lastColumn, target + columnCount);
+        subtractFromVector(last, 0, factors, source + lastColumn);
+        int column = 0;
+        for (; column + 4 * WIDTH <= columnCount; column += 4 * WIDTH) {
+            subtractFromTile(target + column, factors, source + column);
+        }
+        for (; column < lastColumn; column += WIDTH) {
+            subtractFromVector(data, target + column, factors, source + column);
+        }
+        System.arraycopy(last, 0, data, target + lastColumn, WIDTH);
+    }
+
     void scaleRow(int row, double factor) {
         int first = getIndex(row, 0);
         for (int index = first; index < first + columnCount; index++) {
@@ -133,6 +174,35 @@ record Matrix(double[] data, int offset, int rowCount, int columnCount, int rowS
         for (int row = 0; row < rowCount; row++) {
             VectorLoops.addMultiple(target, 0, vector[row], data, getIndex(row, 0), columnCount);
         }
+    }
+
+    private void subtractFromVector(double[] target, int targetIndex, Matrix factors, int sourceIndex) {
+        DoubleVector sum = DoubleVector.fromArray(SPECIES, target, targetIndex);
+        for (int k = 0, index = sourceIndex; k < factors.columnCount; k++, index += rowStride) {
+            DoubleVector factor =
+                    DoubleVector.broadcast(SPECIES, -factors.data[factors.offset + k * factors.columnStride]);
+            sum = DoubleVector.fromArray(SPECIES, data, index).fma(factor, sum);
+        }
+        sum.intoArray(target, targetIndex);
+    }
+
+    private void subtractFromTile(int targetIndex, Matrix factors, int sourceIndex) {
+        DoubleVector sum0 = DoubleVector.fromArray(SPECIES, data, targetIndex);
+        DoubleVector sum1 = DoubleVector.fromArray(SPECIES, data, targetIndex + WIDTH);
+        DoubleVector sum2 = DoubleVector.fromArray(SPECIES, data, targetIndex + 2 * WIDTH);
+        DoubleVector sum3 = DoubleVector.fromArray(SPECIES, data, targetIndex + 3 * WIDTH);
+        for (int k = 0, index = sourceIndex; k < factors.columnCount; k++, index += rowStride) {
+            DoubleVector factor =
+                    DoubleVector.broadcast(SPECIES, -factors.data[factors.offset + k * factors.columnStride]);
+            sum0 = DoubleVector.fromArray(SPECIES, data, index).fma(factor, sum0);
+            sum1 = DoubleVector.fromArray(SPECIES, data, index + WIDTH).fma(factor, sum1);
+            sum2 = DoubleVector.fromArray(SPECIES, data, index + 2 * WIDTH).fma(factor, sum2);
+            sum3 = DoubleVector.fromArray(SPECIES, data, index + 3 * WIDTH).fma(factor, sum3);
+        }
+        sum0.intoArray(data, targetIndex);
+        sum1.intoArray(data, targetIndex + WIDTH);
+        sum2.intoArray(data, targetIndex + 2 * WIDTH);
+        sum3.intoArray(data, targetIndex + 3 * WIDTH);
     }
 
     private void copyElements(Matrix source, int sourceIndex, int index, int count) {

@@ -1,6 +1,5 @@
 package io.arimadb.model.likelihood.solver;
 
-import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.ChunkValues;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -20,6 +19,9 @@ final class MatrixMultiplier {
 
     /** A strip of the right operand of this depth fits the L1 cache. */
     static final int MAX_DEPTH = 200;
+
+    /** With so few rows on the left, packing a strip of the right operand takes half as long as multiplying it. */
+    private static final int MAX_UNPACKED_ROW_COUNT = 6 * TILE_ROWS;
 
     private final double[] packedRight = new double[MAX_DEPTH * TILE_COLUMNS];
     private final double[] tile = new double[TILE_ROWS * TILE_COLUMNS];
@@ -49,32 +51,34 @@ final class MatrixMultiplier {
             packLeft(left.slice(0, rowCount, first, first + depth));
             for (int column = 0; column < columnCount; column += TILE_COLUMNS) {
                 int endColumn = Math.min(columnCount, column + TILE_COLUMNS);
-                packRight(right.slice(first, first + depth, column, endColumn));
+                Matrix strip = right.slice(first, first + depth, column, endColumn);
+                boolean isContiguous = strip.columnStride() == 1 && strip.columnCount() == TILE_COLUMNS;
+                strip = isContiguous && rowCount <= MAX_UNPACKED_ROW_COUNT ? strip : packRight(strip);
                 int endRow = isUpper ? Math.min(rowCount, endColumn) : rowCount;
                 for (int row = 0; row < endRow; row += TILE_ROWS) {
-                    multiplyTile(packedLeft, row * depth, packedRight, depth, tile);
-                    addTile(target, row, Math.min(TILE_ROWS, endRow - row), column, endColumn - column, factor);
+                    int tileRowCount = Math.min(TILE_ROWS, endRow - row);
+                    if (tileRowCount == TILE_ROWS && endColumn - column == TILE_COLUMNS) {
+                        addTile(
+                                row * depth,
+                                strip,
+                                factor,
+                                target.data(),
+                                target.getIndex(row, column),
+                                target.rowStride());
+                    } else {
+                        addPartialTile(
+                                row * depth, strip, factor, target.slice(row, row + tileRowCount, column, endColumn));
+                    }
                 }
             }
         }
     }
 
-    private void addTile(Matrix target, int row, int rowCount, int column, int columnCount, double factor) {
-        double[] data = target.data();
-        if (columnCount < TILE_COLUMNS) {
-            for (int i = 0; i < rowCount; i++) {
-                VectorLoops.addMultiple(
-                        data, target.getIndex(row + i, column), factor, tile, i * TILE_COLUMNS, columnCount);
-            }
-            return;
-        }
-        DoubleVector factors = DoubleVector.broadcast(SPECIES, factor);
-        for (int i = 0; i < 2 * rowCount; i++) {
-            int index = target.getIndex(row + i / 2, column) + i % 2 * WIDTH;
-            DoubleVector.fromArray(SPECIES, tile, i * WIDTH)
-                    .fma(factors, DoubleVector.fromArray(SPECIES, data, index))
-                    .intoArray(data, index);
-        }
+    private void addPartialTile(int leftIndex, Matrix strip, double factor, Matrix target) {
+        Matrix copy = new Matrix(tile, 0, target.rowCount(), target.columnCount(), TILE_COLUMNS, 1);
+        copy.copyFrom(target);
+        addTile(leftIndex, strip, factor, tile, 0, TILE_COLUMNS);
+        target.copyFrom(copy);
     }
 
     /** The padding of the last tile keeps earlier values, whose products are not used. */
@@ -86,7 +90,11 @@ final class MatrixMultiplier {
         }
         double[] data = left.data();
         int stride = left.columnStride();
-        for (int row = 0; row < left.rowCount(); row++) {
+        int firstRow = 0;
+        for (; firstRow + TILE_ROWS <= left.rowCount(); firstRow += TILE_ROWS) {
+            packTile(data, left.getIndex(firstRow, 0), left.rowStride(), stride, firstRow * depth, depth);
+        }
+        for (int row = firstRow; row < left.rowCount(); row++) {
             int sourceIndex = left.getIndex(row, 0);
             int targetIndex = (row - row % TILE_ROWS) * depth + row % TILE_ROWS;
             for (int k = 0; k < depth; k++) {
@@ -95,7 +103,20 @@ final class MatrixMultiplier {
         }
     }
 
-    private void packRight(Matrix strip) {
+    private void packTile(
+            double[] source, int sourceIndex, int rowStride, int columnStride, int targetIndex, int depth) {
+        double[] target = packedLeft;
+        for (int k = 0; k < depth; k++) {
+            int from = sourceIndex + k * columnStride;
+            int to = targetIndex + k * TILE_ROWS;
+            for (int row = 0; row < TILE_ROWS; row++) {
+                target[to + row] = source[from + row * rowStride];
+            }
+        }
+    }
+
+    private Matrix packRight(Matrix strip) {
+        Matrix packed = new Matrix(packedRight, 0, strip.rowCount(), strip.columnCount(), TILE_COLUMNS, 1);
         double[] data = strip.data();
         if (strip.columnStride() == 1 && strip.columnCount() == TILE_COLUMNS) {
             for (int k = 0; k < strip.rowCount(); k++) {
@@ -104,11 +125,18 @@ final class MatrixMultiplier {
                 DoubleVector.fromArray(SPECIES, data, index + WIDTH).intoArray(packedRight, k * TILE_COLUMNS + WIDTH);
             }
         } else {
-            new Matrix(packedRight, 0, strip.rowCount(), strip.columnCount(), TILE_COLUMNS, 1).copyFrom(strip);
+            packed.copyFrom(strip);
         }
+        return packed;
     }
 
-    private static void multiplyTile(double[] left, int leftIndex, double[] right, int depth, double[] tile) {
+    /** Adds {@code scale} times the product of the packed left operand and {@code strip} to a tile of {@code target}, whose rows are {@code stride} apart. */
+    private void addTile(int leftIndex, Matrix strip, double scale, double[] target, int targetIndex, int stride) {
+        double[] left = packedLeft;
+        double[] right = strip.data();
+        int depth = strip.rowCount();
+        int rightIndex = strip.offset();
+        int rightStride = strip.rowStride();
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector sum00 = zero;
         DoubleVector sum01 = zero;
@@ -123,8 +151,8 @@ final class MatrixMultiplier {
         DoubleVector sum50 = zero;
         DoubleVector sum51 = zero;
         for (int k = 0; k < depth; k++) {
-            DoubleVector right0 = DoubleVector.fromArray(SPECIES, right, k * TILE_COLUMNS);
-            DoubleVector right1 = DoubleVector.fromArray(SPECIES, right, k * TILE_COLUMNS + WIDTH);
+            DoubleVector right0 = DoubleVector.fromArray(SPECIES, right, rightIndex + k * rightStride);
+            DoubleVector right1 = DoubleVector.fromArray(SPECIES, right, rightIndex + k * rightStride + WIDTH);
             DoubleVector factor = DoubleVector.broadcast(SPECIES, left[leftIndex + k * TILE_ROWS]);
             sum00 = right0.fma(factor, sum00);
             sum01 = right1.fma(factor, sum01);
@@ -144,17 +172,29 @@ final class MatrixMultiplier {
             sum50 = right0.fma(factor, sum50);
             sum51 = right1.fma(factor, sum51);
         }
-        sum00.intoArray(tile, 0);
-        sum01.intoArray(tile, WIDTH);
-        sum10.intoArray(tile, 2 * WIDTH);
-        sum11.intoArray(tile, 3 * WIDTH);
-        sum20.intoArray(tile, 4 * WIDTH);
-        sum21.intoArray(tile, 5 * WIDTH);
-        sum30.intoArray(tile, 6 * WIDTH);
-        sum31.intoArray(tile, 7 * WIDTH);
-        sum40.intoArray(tile, 8 * WIDTH);
-        sum41.intoArray(tile, 9 * WIDTH);
-        sum50.intoArray(tile, 10 * WIDTH);
-        sum51.intoArray(tile, 11 * WIDTH);
+        DoubleVector scales = DoubleVector.broadcast(SPECIES, scale);
+        sum00.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex)).intoArray(target, targetIndex);
+        sum01.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + WIDTH))
+                .intoArray(target, targetIndex + WIDTH);
+        sum10.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + stride))
+                .intoArray(target, targetIndex + stride);
+        sum11.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + stride + WIDTH))
+                .intoArray(target, targetIndex + stride + WIDTH);
+        sum20.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 2 * stride))
+                .intoArray(target, targetIndex + 2 * stride);
+        sum21.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 2 * stride + WIDTH))
+                .intoArray(target, targetIndex + 2 * stride + WIDTH);
+        sum30.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 3 * stride))
+                .intoArray(target, targetIndex + 3 * stride);
+        sum31.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 3 * stride + WIDTH))
+                .intoArray(target, targetIndex + 3 * stride + WIDTH);
+        sum40.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 4 * stride))
+                .intoArray(target, targetIndex + 4 * stride);
+        sum41.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 4 * stride + WIDTH))
+                .intoArray(target, targetIndex + 4 * stride + WIDTH);
+        sum50.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 5 * stride))
+                .intoArray(target, targetIndex + 5 * stride);
+        sum51.fma(scales, DoubleVector.fromArray(SPECIES, target, targetIndex + 5 * stride + WIDTH))
+                .intoArray(target, targetIndex + 5 * stride + WIDTH);
     }
 }

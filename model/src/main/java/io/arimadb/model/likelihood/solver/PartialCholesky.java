@@ -45,6 +45,17 @@ final class PartialCholesky {
         substituted = Arrays.copyOf(form.vector(), eliminatedCount);
     }
 
+    /** Clears the elements of {@code matrix} that the constructor reads for the same {@code eliminatedCount} and {@code bandEnds}. */
+    static void clearBand(Matrix matrix, int eliminatedCount, IntUnaryOperator bandEnds) {
+        int size = matrix.rowCount();
+        for (int first = 0; first < eliminatedCount; first += PANEL_ROWS) {
+            int end = Math.min(eliminatedCount, first + PANEL_ROWS);
+            matrix.slice(first, end, first, Math.min(size, bandEnds.applyAsInt(end - 1)))
+                    .clear();
+        }
+        matrix.sliceSquare(eliminatedCount, size).clear();
+    }
+
     /** Returns the logarithm of the determinant of the matrix's block for {@code z}. */
     double computeLogDeterminant() {
         double sum = 0;
@@ -56,14 +67,10 @@ final class PartialCholesky {
         return 2 * sum;
     }
 
-    /** Returns the estimate of {@code (z, s)} that follows from {@code trailing}, that of {@code s}. Only its band is defined. */
-    Estimate extendEstimate(Estimate trailing, MatrixMultiplier multiplier) {
-        int count = substituted.length;
-        int size = diagonal.length;
-        Estimate estimate = Estimate.createZero(size);
-        double[] mean = estimate.mean();
-        System.arraycopy(trailing.mean(), 0, mean, count, size - count);
-        estimate.covariance().sliceSquare(count, size).copyFrom(trailing.covariance());
+    /** Returns the mean of {@code (z, s)} that follows from {@code trailing}, that of {@code s}. */
+    double[] extendMean(double[] trailing) {
+        double[] mean = new double[diagonal.length];
+        System.arraycopy(trailing, 0, mean, substituted.length, mean.length - substituted.length);
         VectorLoops loops = new VectorLoops();
         for (int index = panels.size() - 1; index >= 0; index--) {
             Matrix panel = panels.get(index);
@@ -74,12 +81,21 @@ final class PartialCholesky {
                         loops.computeDot(panel.data(), panel.getIndex(i, i + 1), mean, first + i + 1, width - i - 1);
                 mean[first + i] = -(substituted[first + i] + sum) / panel.get(i, i);
             }
-            invertPanel(panel, estimate.covariance().sliceSquare(first, first + width), multiplier);
         }
-        return estimate;
+        return mean;
     }
 
-    /** {@code estimate} is the result of {@link #extendEstimate}. */
+    /** As {@link #extendMean} for the covariance. Writes only the band of {@code target}. */
+    void extendCovariance(Matrix trailing, Matrix target, MatrixMultiplier multiplier) {
+        target.sliceSquare(substituted.length, diagonal.length).copyFrom(trailing);
+        for (int index = panels.size() - 1; index >= 0; index--) {
+            Matrix panel = panels.get(index);
+            int first = index * PANEL_ROWS;
+            invertPanel(panel, target.sliceSquare(first, first + panel.columnCount()), multiplier);
+        }
+    }
+
+    /** {@code estimate} has the results of {@link #extendMean} and {@link #extendCovariance}. */
     RoundingErrors estimateErrors(Estimate estimate) {
         return RoundingErrors.estimateErrors(diagonal, estimate);
     }
@@ -93,9 +109,7 @@ final class PartialCholesky {
         double[] data = panel.data();
         for (int i = 0; i < panel.rowCount(); i++) {
             Matrix columns = panel.slice(0, panel.rowCount(), i, panel.columnCount());
-            for (int k = 0; k < i; k++) {
-                columns.addRowMultiple(i, -panel.get(k, i), k);
-            }
+            columns.subtractRowMultiples(i, panel.slice(0, i, i, i + 1).transpose(), 0);
             double scale = 1 / Math.sqrt(panel.get(i, i));
             columns.scaleRow(i, scale);
             int index = firstIndex + i;
@@ -110,12 +124,11 @@ final class PartialCholesky {
         int count = panel.rowCount();
         int size = inverse.rowCount();
         Matrix coupling = getCoupling(panel);
+        inverse.slice(0, count, 0, size).clear();
         Matrix right = inverse.slice(0, count, count, size);
         multiplier.addProduct(right, -1, coupling, inverse.sliceSquare(count, size));
         for (int i = count - 1; i >= 0; i--) {
-            for (int k = i + 1; k < count; k++) {
-                right.addRowMultiple(i, -panel.get(i, k), k);
-            }
+            right.subtractRowMultiples(i, panel.slice(i, i + 1, i + 1, count), i + 1);
             right.scaleRow(i, 1 / panel.get(i, i));
         }
         Matrix below = inverse.slice(count, size, 0, count);
@@ -125,9 +138,7 @@ final class PartialCholesky {
         for (int i = count - 1; i >= 0; i--) {
             double reciprocal = 1 / panel.get(i, i);
             Matrix columns = square.slice(0, count, i + 1, count);
-            for (int k = i + 1; k < count; k++) {
-                columns.addRowMultiple(i, -panel.get(i, k), k);
-            }
+            columns.subtractRowMultiples(i, panel.slice(i, i + 1, i + 1, count), i + 1);
             columns.scaleRow(i, reciprocal);
             double sum = square.get(i, i) + reciprocal;
             for (int k = i + 1; k < count; k++) {

@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.solver;
 
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The function {@code x' matrix x + 2 vector' x}: a sum of squared residuals, up to a constant. The matrix is symmetric. */
 record QuadraticForm(Matrix matrix, double[] vector) {
@@ -26,6 +27,15 @@ record QuadraticForm(Matrix matrix, double[] vector) {
 
     int getSize() {
         return vector.length;
+    }
+
+    boolean isZero() {
+        double[] zeros = new double[getSize()];
+        return Arrays.equals(vector, zeros)
+                && IntStream.range(0, zeros.length).allMatch(row -> {
+                    int first = matrix.getIndex(row, 0);
+                    return Arrays.equals(matrix.data(), first, first + zeros.length, zeros, 0, zeros.length);
+                });
     }
 
     /** Returns a copy of the terms in the variables from {@code first}, inclusive, to {@code end}, exclusive. */

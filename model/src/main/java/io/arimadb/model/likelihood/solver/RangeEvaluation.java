@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.solver;
 
 import com.google.common.collect.Lists;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
@@ -26,10 +27,11 @@ final class RangeEvaluation {
             double[] coefficients,
             RowSource rows,
             Extent extent,
-            StageSolver solver) {
+            StageSolver solver,
+            EstimatorVersion version) {
         expandedModel = new ExpandedModel(spec.order(), DoubleDoubles.fromDoubles(coefficients));
         maxBlockRowCount = extent.getMaxBlockRowCount();
-        responses = Responses.tabulate(SolverModel.of(spec.order(), coefficients), maxBlockRowCount);
+        responses = Responses.tabulate(SolverModel.of(spec.order(), coefficients), maxBlockRowCount, version);
         stages = new StagePlan(spec, lags, rows, responses, extent).getStages();
         this.solver = solver;
     }
@@ -40,9 +42,10 @@ final class RangeEvaluation {
             LikelihoodSpec spec,
             UndeterminedLags lags,
             double[] coefficients,
-            StageSolver solver) {
+            StageSolver solver,
+            EstimatorVersion version) {
         Extent extent = new Extent(0, 0, series.getRowCount(), false);
-        return new RangeEvaluation(spec, lags, coefficients, new RowSource(series), extent, solver)
+        return new RangeEvaluation(spec, lags, coefficients, new RowSource(series), extent, solver, version)
                 .evaluate()
                 .result();
     }
@@ -54,7 +57,7 @@ final class RangeEvaluation {
 
     /** See {@link StageSolver#solve}. {@code start} and {@code later} are ignored where no segment crosses the range's edge. */
     Outcome evaluate(Estimate start, QuadraticForm later) {
-        SolverSums sums = new SolverSums(responses.model().getStateSize());
+        SolverSums sums = new SolverSums(responses.model().getStateSize(), true);
         Estimate endState = getStartSize() == 0 ? Estimate.EMPTY : start;
         // Segments are independent, so each is solved while its rows are in the cache.
         for (int first = 0, end = 1; first < stages.size(); end++) {

@@ -8,8 +8,8 @@ import java.util.List;
 
 /** Estimates what one evaluation of {@link GapSolver} takes. See journal/gap-solver.md for the times. */
 public final class SolverCost {
-    /** The response tables, their adjoints and tile sums, and a block's values, differences, residuals and scores. */
-    private static final int DOUBLES_PER_BLOCK_ROW = 11;
+    /** The response tables, their adjoints, correlations and tile sums, and a block's values, differences, residuals and scores. */
+    private static final int DOUBLES_PER_BLOCK_ROW = 13;
 
     /** The row buffers are padded by this many states. */
     private static final long PADDING_STATE_COUNT = 6;

@@ -4,6 +4,9 @@ import org.apache.commons.numbers.core.DD;
 
 /** Accumulates the terms of a likelihood over {@link Stage}s. */
 final class SolverSums {
+    /** If false, the sums of the log determinant and its error estimate are undefined, and no covariance is computed. */
+    final boolean hasDeterminant;
+
     final FilterGradient sseGradient;
     final FilterGradient logDeterminantGradient;
     DD sse = DD.ZERO;
@@ -11,7 +14,8 @@ final class SolverSums {
     long residualCount;
     RoundingErrors errors = RoundingErrors.NONE;
 
-    SolverSums(int stateSize) {
+    SolverSums(int stateSize, boolean hasDeterminant) {
+        this.hasDeterminant = hasDeterminant;
         sseGradient = new FilterGradient(stateSize);
         logDeterminantGradient = new FilterGradient(stateSize);
     }

@@ -1,5 +1,7 @@
 package io.arimadb.model.likelihood.solver;
 
+import java.util.function.IntUnaryOperator;
+
 /**
  * A part of a series, as a least-squares problem. Its variables are its own unknowns, followed by its start state. Its residuals
  * and its end state, which is the start state of the next stage, are affine in them. A state has size 0 between independent stages.
@@ -7,15 +9,15 @@ package io.arimadb.model.likelihood.solver;
 interface Stage {
     StageShape getShape();
 
+    /** Gives, for each variable, the column from which its row of the matrix is 0. That must not fall from row to row. */
+    default IntUnaryOperator findBandEnds() {
+        return _ -> Integer.MAX_VALUE;
+    }
+
     /** Adds the stage's sum of squares to the leading variables of {@code form}, in the upper triangle. */
     Problem formulate(QuadraticForm form);
 
     interface Problem {
-        /** Returns the column from which the matrix's row for {@code variable} is 0. It must not fall from row to row. */
-        default int getBandEnd(int variable) {
-            return Integer.MAX_VALUE;
-        }
-
         /** Returns the derivative of the end state by the leading variables, which lie within the band. The others have no effect. */
         Matrix buildTransition();
 

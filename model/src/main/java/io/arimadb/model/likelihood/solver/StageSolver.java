@@ -24,6 +24,8 @@ final class StageSolver {
 
     private final MatrixMultiplier multiplier = new MatrixMultiplier();
     private final long tapeDoubles;
+    /** Holds one stage's form or covariance at a time. Only its band is cleared, so most of it is never touched. */
+    private double[] workspace = {};
 
     private record Elimination(Problem problem, PartialCholesky cholesky, QuadraticForm later) {}
 
@@ -111,9 +113,25 @@ final class StageSolver {
         int laterSize = later.getSize();
         int variableCount = shape.getVariableCount();
         int size = variableCount + laterSize - endSize;
-        QuadraticForm form = QuadraticForm.createZero(size);
+        IntUnaryOperator bandEnds = size > variableCount ? _ -> size : stage.findBandEnds();
+        QuadraticForm form = new QuadraticForm(getWorkspace(size), new double[size]);
+        PartialCholesky.clearBand(form.matrix(), shape.unknownCount(), bandEnds);
         Problem problem = stage.formulate(form);
 
+        if (!later.isZero()) {
+            addLaterForm(problem, shape, later, form);
+        }
+        PartialCholesky cholesky = new PartialCholesky(form, shape.unknownCount(), bandEnds, multiplier);
+        tape.push(new Elimination(problem, cholesky, later));
+        return form.copyRange(shape.unknownCount(), size);
+    }
+
+    /** Adds {@code later}, at the end state of {@code problem}, to {@code form}. */
+    private void addLaterForm(Problem problem, StageShape shape, QuadraticForm later, QuadraticForm form) {
+        int endSize = shape.endSize();
+        int laterSize = later.getSize();
+        int variableCount = shape.getVariableCount();
+        int size = form.getSize();
         Matrix transition = problem.buildTransition();
         int activeCount = transition.columnCount();
         Matrix weighted = multiplier.multiply(later.matrix().slice(0, laterSize, 0, endSize), transition);
@@ -129,38 +147,46 @@ final class StageSolver {
         double[] score = computeScore(later, problem.getEndOffset());
         transition.addTransposedProductTo(form.vector(), score);
         System.arraycopy(score, endSize, form.vector(), variableCount, laterSize - endSize);
-
-        IntUnaryOperator bandEnds = size > variableCount ? _ -> size : problem::getBandEnd;
-        PartialCholesky cholesky = new PartialCholesky(form, shape.unknownCount(), bandEnds, multiplier);
-        tape.push(new Elimination(problem, cholesky, later));
-        return form.copyRange(shape.unknownCount(), size);
     }
 
     private Estimate substitute(Elimination elimination, Estimate start, SolverSums sums) {
         Blocking.checkInterrupted();
         PartialCholesky cholesky = elimination.cholesky();
         Problem problem = elimination.problem();
-        Estimate variables = cholesky.extendEstimate(start, multiplier);
-        sums.addPivots(cholesky.computeLogDeterminant(), cholesky.estimateErrors(variables));
-
+        QuadraticForm later = elimination.later();
+        double[] mean = cholesky.extendMean(start.mean());
         Matrix transition = problem.buildTransition();
         double[] endMean = problem.getEndOffset().clone();
-        transition.addProductTo(endMean, variables.mean());
-        Matrix crossCovariance =
-                multiplier.multiply(transition, variables.covariance().sliceSquare(0, transition.columnCount()));
-        Matrix endCovariance = Matrix.createZero(endMean.length, endMean.length);
-        multiplier.addUpperProduct(endCovariance, 1, crossCovariance, transition.transpose());
-        endCovariance.mirrorUpperTriangle();
-
-        QuadraticForm later = elimination.later();
-        problem.addSums(
-                new Solution(
-                        variables,
-                        later,
-                        computeScore(later, endMean),
-                        multiplier.multiply(later.matrix(), crossCovariance)),
-                sums);
+        transition.addProductTo(endMean, mean);
+        Matrix covariance = Matrix.createReadOnlyZero(mean.length, mean.length);
+        Matrix endCovariance = Matrix.createReadOnlyZero(endMean.length, endMean.length);
+        Matrix transitionAdjoint = Matrix.createReadOnlyZero(endMean.length, transition.columnCount());
+        if (sums.hasDeterminant) {
+            covariance = getWorkspace(mean.length);
+            cholesky.extendCovariance(start.covariance(), covariance, multiplier);
+            Matrix crossCovariance =
+                    multiplier.multiply(transition, covariance.sliceSquare(0, transition.columnCount()));
+            endCovariance = Matrix.createZero(endMean.length, endMean.length);
+            multiplier.addUpperProduct(endCovariance, 1, crossCovariance, transition.transpose());
+            endCovariance.mirrorUpperTriangle();
+            transitionAdjoint =
+                    later.isZero() ? transitionAdjoint : multiplier.multiply(later.matrix(), crossCovariance);
+        }
+        Estimate variables = new Estimate(mean, covariance);
+        sums.addPivots(cholesky.computeLogDeterminant(), cholesky.estimateErrors(variables));
+        problem.addSums(new Solution(variables, later, computeScore(later, endMean), transitionAdjoint), sums);
         return new Estimate(endMean, endCovariance);
+    }
+
+    /** Returns a square matrix with undefined elements, which is valid until the next call. */
+    private Matrix getWorkspace(int size) {
+        int length = Math.multiplyExact(size, size);
+        if (workspace.length < length) {
+            // The old array must be collectable while the new one is allocated.
+            workspace = new double[0];
+            workspace = new double[length];
+        }
+        return new Matrix(workspace, 0, size, size, size, 1);
     }
 
     private static long countFormDoubles(List<StageShape> shapes) {

@@ -59,7 +59,8 @@ final class StationaryPrior {
         addPrecision(prior.matrix());
         MatrixMultiplier multiplier = new MatrixMultiplier();
         PartialCholesky cholesky = new PartialCholesky(prior, size, _ -> size, multiplier);
-        Estimate inverse = cholesky.extendEstimate(Estimate.EMPTY, multiplier);
+        Estimate inverse = Estimate.createZero(size);
+        cholesky.extendCovariance(Estimate.EMPTY.covariance(), inverse.covariance(), multiplier);
         return new Factorization(
                 cholesky.computeLogDeterminant(), cholesky.estimateErrors(inverse), inverse.covariance());
     }

@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood.solver;
 import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.PassListener;
@@ -161,7 +162,12 @@ class GapSolverTest {
         for (int boundary = gapStart - 1; boundary <= gapStart + 40; boundary++) {
             LocalSeries series = LocalSeries.ofChunks(rows, new int[] {boundary - 1, 1, rows.getRowCount() - boundary});
             assertSumsMatch(
-                    new ChunkedSolver(series, testCase.spec(), UndeterminedLags.NONE, false, PassListener.NONE)
+                    new ChunkedSolver(
+                                    series,
+                                    testCase.spec(),
+                                    UndeterminedLags.NONE,
+                                    FitOptions.DEFAULT.withSeedStates(false),
+                                    PassListener.NONE)
                             .evaluate(testCase.coefficients())
                             .sums(),
                     expected,
@@ -176,7 +182,7 @@ class GapSolverTest {
         int firstRow = rows.getRowCount() / 2;
         ChunkValues chunk = ChunkValues.copyOf(rows.slice(firstRow, rows.getRowCount()));
         ChunkedSolver solver = new ChunkedSolver(
-                LocalSeries.of(rows, 2), testCase.spec(), UndeterminedLags.NONE, true, PassListener.NONE);
+                LocalSeries.of(rows, 2), testCase.spec(), UndeterminedLags.NONE, FitOptions.DEFAULT, PassListener.NONE);
         List<TaskInput> inputs = IntStream.of(256, 256, 512)
                 .mapToObj(length -> new TaskInput(
                         solver.createTask(new double[] {-0.4, -length / 1000.0}, GapSolverTask.Phase.SEGMENTS, length),
@@ -190,6 +196,29 @@ class GapSolverTest {
                         inputs,
                         (result, input) -> assertThat(result.sums())
                                 .isEqualTo(input.task().execute(chunk, input).sums()));
+    }
+
+    /** The responses end within 1,000 rows, so most missing readings are interior. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"(1,0,1)(0,1,1)[12] | 0.7 0.3 -0.5 | 1", "(2,1,1)(1,0,1)[4] | 0.5 -0.2 0.4 0.5 0.6 0.1 | 9"})
+    void interiorColumnsMatchTheRowFilter(String order, String coefficients, int gapLength) {
+        FilterCase testCase = FilterCase.simulate(order, coefficients, 16_000).withGaps(0.004, gapLength);
+        LocalSeries series = LocalSeries.of(testCase.getRows(), 2);
+
+        List<SolverResult> results = Stream.of(EstimatorVersion.SECOND, EstimatorVersion.THIRD)
+                .map(version -> new ChunkedSolver(
+                                series,
+                                testCase.spec(),
+                                UndeterminedLags.NONE,
+                                FitOptions.DEFAULT.withVersion(version),
+                                PassListener.NONE)
+                        .evaluate(testCase.coefficients()))
+                .toList();
+
+        assertThat(results.getLast().encode()).isNotEqualTo(results.getFirst().encode());
+        assertSumsMatch(results.getLast().sums(), runFilter(testCase), TOLERANCE);
     }
 
     @Test
@@ -208,7 +237,8 @@ class GapSolverTest {
         FilterCase testCase =
                 FilterCase.simulate("(1,0,0)(0,1,0)[2016]", "0.5", 7000).withGap(5000, 50);
         LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
-        GapSolverTask task = new ChunkedSolver(series, testCase.spec(), UndeterminedLags.NONE, true, PassListener.NONE)
+        GapSolverTask task = new ChunkedSolver(
+                        series, testCase.spec(), UndeterminedLags.NONE, FitOptions.DEFAULT, PassListener.NONE)
                 .createTask(testCase.coefficients(), GapSolverTask.Phase.WHOLE, 0);
         // One covariance of the state would take 31 MiB.
         assertThat(task.estimateSize(1, 7000).workingBytes()).isLessThan(8 << 20);
@@ -259,7 +289,11 @@ class GapSolverTest {
                 List<Double> mismatches = new ArrayList<>();
 
                 SolverResult result = new ChunkedSolver(
-                                series, testCase.spec(), lags, seedsStates, (_, mismatch) -> mismatches.add(mismatch))
+                                series,
+                                testCase.spec(),
+                                lags,
+                                FitOptions.DEFAULT.withSeedStates(seedsStates),
+                                (_, mismatch) -> mismatches.add(mismatch))
                         .evaluate(testCase.coefficients());
 
                 assertThat(result.isAccurate()).isTrue();
@@ -290,7 +324,7 @@ class GapSolverTest {
         FilterCase testCase = FilterCase.simulate(order, coefficients, 1500).withGap(700, gapLength);
         LocalSeries series = LocalSeries.of(testCase.getRows(), 3);
         for (GapSolver solver : List.of(
-                GapSolver.createSequential(series, testCase.spec(), UndeterminedLags.NONE),
+                GapSolver.createSequential(series, testCase.spec(), UndeterminedLags.NONE, EstimatorVersion.LATEST),
                 GapSolver.createChunked(
                         series, testCase.spec(), UndeterminedLags.NONE, FitOptions.DEFAULT, PassListener.NONE))) {
             assertThat(solver.evaluate(testCase.coefficients()))
@@ -308,7 +342,7 @@ class GapSolverTest {
         Arrays.setAll(readings, row -> readings[row] + 1e7 * (row % 12 % 5));
         FilterCase testCase = new FilterCase(gapped.spec(), gapped.coefficients(), readings);
         GapSolver solver = GapSolver.createSequential(
-                LocalSeries.of(testCase.getRows(), 1), testCase.spec(), UndeterminedLags.NONE);
+                LocalSeries.of(testCase.getRows(), 1), testCase.spec(), UndeterminedLags.NONE, EstimatorVersion.LATEST);
         assertSumsMatch(solver.evaluate(testCase.coefficients()), runFilter(testCase), 1e-6);
     }
 
@@ -317,7 +351,10 @@ class GapSolverTest {
         FilterCase stationary =
                 FilterCase.simulate("(0,0,1)(1,0,0)[4]", "0.3 0.5", 200).withStationaryStart(true);
         GapSolver solver = GapSolver.createSequential(
-                LocalSeries.of(stationary.getRows(), 1), stationary.spec(), UndeterminedLags.NONE);
+                LocalSeries.of(stationary.getRows(), 1),
+                stationary.spec(),
+                UndeterminedLags.NONE,
+                EstimatorVersion.LATEST);
         assertThat(Double.isFinite(
                         solver.evaluate(new double[] {0.3, 1.01}).sse().hi()))
                 .isFalse();
@@ -346,7 +383,12 @@ class GapSolverTest {
     private static LikelihoodSums solveSequentially(FilterCase testCase, StageSolver solver) {
         LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
         return RangeEvaluation.evaluateSeries(
-                        series, testCase.spec(), UndeterminedLags.NONE, testCase.coefficients(), solver)
+                        series,
+                        testCase.spec(),
+                        UndeterminedLags.NONE,
+                        testCase.coefficients(),
+                        solver,
+                        EstimatorVersion.LATEST)
                 .sums();
     }
 
@@ -356,7 +398,7 @@ class GapSolverTest {
                         LocalSeries.of(testCase.getRows(), chunkCount),
                         testCase.spec(),
                         UndeterminedLags.NONE,
-                        seedsStates,
+                        FitOptions.DEFAULT.withSeedStates(seedsStates),
                         listener)
                 .evaluate(testCase.coefficients())
                 .sums();

@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.solver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.likelihood.filter.FilterBits;
@@ -39,7 +40,11 @@ class SolverVectorWidthTest {
         LocalSeries series = LocalSeries.of(testCase.getRows(), 3);
         return Stream.of(false, true)
                 .map(seedsStates -> new ChunkedSolver(
-                                series, testCase.spec(), UndeterminedLags.NONE, seedsStates, PassListener.NONE)
+                                series,
+                                testCase.spec(),
+                                UndeterminedLags.NONE,
+                                FitOptions.DEFAULT.withSeedStates(seedsStates),
+                                PassListener.NONE)
                         .evaluate(testCase.coefficients()))
                 .map(result -> Arrays.hashCode(result.encode()))
                 .toList();
