@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.kernel.Precision;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.numbers.core.DD;
 
 /** Evaluates the likelihood that a {@link LikelihoodSpec} defines on one series. An instance serves one fit, on one thread. */
@@ -15,6 +16,14 @@ public interface Likelihood {
      * @param minPrecision an implementation raises it where doubles would be inaccurate
      */
     List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision);
+
+    /**
+     * Evaluates {@code center} in doubles, and in the same pass its {@code neighbors} to first order, at less than their cost in {@link #evaluateAll}. Returns
+     * empty if that is not possible, usually without a pass.
+     */
+    default Optional<Neighborhood> evaluateNeighborhood(DD[] center, List<DD[]> neighbors) {
+        return Optional.empty();
+    }
 
     /** Returns whether each evaluation derives its values in doubles, so that compensated arithmetic does not remove their rounding errors. */
     default boolean roundsValues() {

@@ -22,6 +22,9 @@ import org.hipparchus.util.MathArrays;
  * not hide the curvature of a flat one.
  */
 final class DifferenceHessian {
+    /** A Hessian that is less symmetric is computed again in another way. Standard errors must be within 1%. */
+    static final double MAX_ASYMMETRY = 1e-3;
+
     private static final double STEP_LENGTH = 1e-7;
     private static final double MAX_STEP_LENGTH = 0.1;
     private static final double MAX_HARMLESS_CANCELLATION = 100;
@@ -57,12 +60,14 @@ final class DifferenceHessian {
     /**
      * Plans the differences at the point of {@code model}, for a function that rounds its arguments to {@code precision}.
      *
+     * @param center the coefficients at that point
      * @param cancellation the ratio of the values to the residuals
      * @param isCentral whether all directions get the longer, central difference
      */
     DifferenceHessian(
             ParameterTransform transform,
             LocalModel model,
+            DD[] center,
             Precision precision,
             double cancellation,
             boolean isCentral) {
@@ -79,7 +84,7 @@ final class DifferenceHessian {
                         ? Math.min(STEP_LENGTH * noiseFactor * StrictMath.cosh(point[index]), MAX_STEP_LENGTH)
                         : STEP_LENGTH)
                 .toArray();
-        candidates.add(roundCoefficients(transform.toPreciseCoefficients(point), precision));
+        candidates.add(roundCoefficients(center, precision));
         for (Eigenpair pair : listEigenpairs(model.getObjective().hessian(), stepLengths)) {
             double[] step = Arrays.copyOf(MathArrays.ebeMultiply(pair.vector, stepLengths), point.length);
             if (!isCentral && Math.abs(pair.value) >= MIN_FORWARD_CURVATURE * STEP_LENGTH * STEP_LENGTH) {

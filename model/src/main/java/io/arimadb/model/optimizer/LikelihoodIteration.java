@@ -7,9 +7,11 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.Neighborhood;
 import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
 import org.apache.commons.numbers.core.DD;
@@ -280,6 +282,13 @@ public final class LikelihoodIteration {
             List<LikelihoodSums> sums = rows.evaluateAll(candidates, minPrecision);
             evaluationCount++;
             return sums;
+        }
+
+        @Override
+        public Optional<Neighborhood> evaluateNeighborhood(DD[] center, List<DD[]> neighbors) {
+            Optional<Neighborhood> neighborhood = rows.evaluateNeighborhood(center, neighbors);
+            evaluationCount += neighborhood.isPresent() ? 1 : 0;
+            return neighborhood;
         }
 
         @Override

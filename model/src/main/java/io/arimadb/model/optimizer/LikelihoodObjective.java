@@ -9,6 +9,7 @@ import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,11 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** An estimate of the Hessian that has predicted each change of the gradient this closely needs no differences. */
     private static final double MAX_PREDICTION_ERROR = 0.03;
 
-    /** A Hessian that is less symmetric is computed again with the other kind of difference. Standard errors must be within 1%. */
-    private static final double MAX_ASYMMETRY = 1e-3;
+    /** A {@link RowExpansion} serves within this multiple of the root of its lowest curvature, if that exceeds {@link #HESSIAN_RADIUS}. */
+    private static final double RADIUS_PER_ROOT_OF_CURVATURE = 3e-4;
+
+    /** The assumed ratio of the second step's length to the first's. */
+    private static final double FIRST_CONTRACTION = 1e-2;
 
     /** With the step's own tolerance, two runs then end within 1e-6 of each other. */
     private static final double MAX_ERROR_PER_TOLERANCE = 4;
@@ -40,8 +44,17 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** A run has stalled after this many steps with the Hessian of the rows that gain nothing measurable in all. */
     private static final int MAX_STALLED_STEP_COUNT = 10;
 
-    /** One evaluation, with the Hessian that is assumed there. */
-    private record Sample(DD[] coefficients, LikelihoodSums sums, Quadratic expansion, HessianEstimate estimate) {}
+    /**
+     * One evaluation, with the Hessian that is assumed there.
+     *
+     * @param isMeasured whether the same pass gave that Hessian
+     */
+    private record Sample(
+            DD[] coefficients,
+            LikelihoodSums sums,
+            Quadratic expansion,
+            HessianEstimate estimate,
+            boolean isMeasured) {}
 
     private final Likelihood likelihood;
     private final ParameterTransform transform;
@@ -54,8 +67,16 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private @Nullable Sample accepted;
     private @Nullable Step lastStep;
 
-    /** Where the differences gave the current Hessian; null if it is an approximation. */
+    /** Where the rows gave the current Hessian; null if it is an approximation. */
     private double @Nullable [] hessianPoint;
+
+    private double hessianRadius = HESSIAN_RADIUS;
+
+    /** False once a {@link RowExpansion} has not given a Hessian. */
+    private boolean allowsRowExpansion;
+
+    /** Whether the next point is probably near enough to the end for its Hessian to serve there. */
+    private boolean requestsHessian;
 
     /** The number of further steps that may fail to halve their predecessor before the Hessian is computed. */
     private int slowStepAllowance;
@@ -91,6 +112,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         this.filledSeries = filledSeries;
         this.acceptsEstimate = acceptsEstimate;
         this.hessianPoint = hessianPoint;
+        allowsRowExpansion = precision == Precision.DOUBLE;
         slowStepAllowance = transform.getDimension() + 1;
         slowStepCount = startExpansion == null ? slowStepAllowance : 0;
     }
@@ -103,11 +125,14 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     @Override
     public Quadratic evaluatePrecisely(DD[] coefficients) {
         DD[] rounded = DifferenceHessian.roundCoefficients(coefficients, precision);
-        LikelihoodSums sums = likelihood.evaluate(rounded, precision);
+        Optional<RowExpansion> found = requestsHessian ? findRowExpansion(rounded) : Optional.empty();
+        LikelihoodSums sums = found.map(RowExpansion::sums).orElseGet(() -> likelihood.evaluate(rounded, precision));
         DD value = sums.computeGeneralizedSse();
         DD[] gradient = sums.computeGeneralizedGradient();
-        HessianEstimate estimate = estimateHessian(rounded, value, gradient);
-        latest = new Sample(rounded, sums, new Quadratic(value, gradient, estimate.hessian()), estimate);
+        Optional<HessianEstimate> measured = found.map(RowExpansion::hessian).map(HessianEstimate::of);
+        HessianEstimate estimate = measured.orElseGet(() -> estimateHessian(rounded, value, gradient));
+        latest = new Sample(
+                rounded, sums, new Quadratic(value, gradient, estimate.hessian()), estimate, measured.isPresent());
         return latest.expansion.moveBy(subtractVectors(coefficients, rounded));
     }
 
@@ -123,7 +148,11 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         LocalModel model = step.model();
         double length = step.getLength();
         relativeError = estimateRelativeError(model);
-        if (hessianPoint == null || MathArrays.distanceInf(model.getPoint(), hessianPoint) > HESSIAN_RADIUS) {
+        if (requireNonNull(accepted).isMeasured) {
+            hessianPoint = model.getPoint();
+            hessianRadius = computeHessianRadius(model);
+        }
+        if (hessianPoint == null || MathArrays.distanceInf(model.getPoint(), hessianPoint) > hessianRadius) {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
             boolean isSlow = slowStepCount > slowStepAllowance || slowStepAllowance == 0;
@@ -135,7 +164,13 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
                 return computeExpansion(model);
             }
         }
-        updatesHessian = !isNegligible && length > (hessianPoint == null ? 0 : HESSIAN_RADIUS);
+        updatesHessian = !isNegligible && length > (hessianPoint == null ? 0 : hessianRadius);
+        double contraction = Double.isFinite(lastStepLength) ? Math.min(1, length / lastStepLength) : FIRST_CONTRACTION;
+        requestsHessian = allowsRowExpansion
+                && updatesHessian
+                && !acceptsEstimate
+                && step.isNewton()
+                && length * contraction <= computeHessianRadius(model);
         lastStepLength = length;
         return null;
     }
@@ -229,21 +264,54 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private Quadratic computeExpansion(LocalModel model) {
         Sample center = requireNonNull(accepted);
         DD[] gradient = center.expansion.preciseGradient();
-        DD[][] hessian = gradient.length == 0 ? new DD[0][] : computeHessian(model, gradient);
+        Optional<DD[][]> measured = findRowExpansion(center.coefficients).map(RowExpansion::hessian);
+        DD[][] hessian = gradient.length == 0 ? new DD[0][] : measured.orElseGet(() -> computeHessian(model, gradient));
+        hessianRadius = HESSIAN_RADIUS;
         accepted = new Sample(
                 center.coefficients,
                 center.sums,
                 new Quadratic(center.expansion.preciseValue(), gradient, hessian),
-                HessianEstimate.of(hessian));
+                HessianEstimate.of(hessian),
+                measured.isPresent());
         hessianPoint = model.getPoint();
         return accepted.expansion.moveBy(
                 subtractVectors(transform.toPreciseCoefficients(hessianPoint), center.coefficients));
     }
 
+    private Optional<RowExpansion> findRowExpansion(DD[] coefficients) {
+        if (!allowsRowExpansion) {
+            return Optional.empty();
+        }
+        Sample current = requireNonNull(accepted);
+        Optional<RowExpansion> found = RowExpansion.find(
+                likelihood,
+                transform,
+                coefficients,
+                current.expansion.moveBy(subtractVectors(coefficients, current.coefficients)),
+                current.sums.residualCount());
+        allowsRowExpansion = found.map(RowExpansion::hessian).isPresent();
+        return found;
+    }
+
+    /** A move changes the curvature of a flat direction by about its length times the root of that curvature. */
+    private static double computeHessianRadius(LocalModel model) {
+        DD[][] hessian = model.getObjective().preciseHessian();
+        Cholesky factorization = new Cholesky(hessian, 0);
+        if (!factorization.isPositiveDefinite()) {
+            return HESSIAN_RADIUS;
+        }
+        double inverseTrace = 1;
+        for (int i = 0; i < hessian.length; i++) {
+            DD[] column = factorization.computeInverseFactor(i);
+            inverseTrace += DoubleDoubles.computeDot(column, column).hi();
+        }
+        return Math.max(HESSIAN_RADIUS, RADIUS_PER_ROOT_OF_CURVATURE / Math.sqrt(inverseTrace));
+    }
+
     /** No evaluator bounds the noise of its gradient well enough to choose a step, so the differences measure it. */
     private DD[][] computeHessian(LocalModel model, DD[] gradient) {
         DifferenceHessian.Result result = computeDifferences(model, gradient, usesCentralDifferences);
-        if (result.asymmetry() > MAX_ASYMMETRY && precision == Precision.DOUBLE) {
+        if (result.asymmetry() > DifferenceHessian.MAX_ASYMMETRY && precision == Precision.DOUBLE) {
             DifferenceHessian.Result other = computeDifferences(model, gradient, !usesCentralDifferences);
             if (other.asymmetry() < result.asymmetry()) {
                 usesCentralDifferences = !usesCentralDifferences;
@@ -255,7 +323,12 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     private DifferenceHessian.Result computeDifferences(LocalModel model, DD[] gradient, boolean isCentral) {
         DifferenceHessian differences = new DifferenceHessian(
-                transform, model, precision, createRoundingCheck().computeCancellation(model), isCentral);
+                transform,
+                model,
+                transform.toPreciseCoefficients(model.getPoint()),
+                precision,
+                createRoundingCheck().computeCancellation(model),
+                isCentral);
         List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
                 .map(LikelihoodSums::computeGeneralizedGradient)
                 .toList();

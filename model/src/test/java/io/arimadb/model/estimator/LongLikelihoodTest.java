@@ -47,6 +47,18 @@ class LongLikelihoodTest {
         assertThat(tasks).filteredOn(task -> task.candidates().size() > 1).hasSize(1);
     }
 
+    /** The mean's direction is one that no step tests. */
+    @Test
+    void severalChunksGiveTheHessianWithAnEvaluation() {
+        Order order = Order.of(1, 0, 1);
+        double[] values = simulateArma(2 * VALUES.length, 1, List.of(0.6), List.of(0.5));
+        double[] readings = removeRuns(TestSeries.rescaleValues(values, 1, 1000), values.length / 20, 1, 1);
+
+        assertMatchesDifferences(LocalSeries.of(GapRule.of(order).fillGaps(readings), 3), order);
+
+        assertThat(tasks).allSatisfy(task -> assertThat(task.candidates()).hasSize(1));
+    }
+
     /** No step moves the mean far, so the steps do not show that the filled series overstates its information. */
     @Test
     void standardErrorOfTheMeanCountsOnlyReadings() {
@@ -94,7 +106,7 @@ class LongLikelihoodTest {
 
         ParameterTransform transform = new SummaryLevels(series, FitOptions.DEFAULT.getSpec(order)).getTransform();
         LikelihoodIteration.Result expected = Likelihoods.createIteration(
-                        passes -> Likelihoods.createChunked(series, order, FitOptions.DEFAULT, passes),
+                        passes -> Likelihoods.createChunked(series, order, FitOptions.DEFAULT, passes)::evaluateAll,
                         series,
                         order,
                         transform,

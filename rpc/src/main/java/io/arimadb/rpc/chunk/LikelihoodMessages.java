@@ -8,6 +8,7 @@ import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.filter.NeighborhoodTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.sample.SampleDesign;
@@ -17,6 +18,7 @@ import io.arimadb.rpc.proto.FilterTaskMessage;
 import io.arimadb.rpc.proto.GapResidualsMessage;
 import io.arimadb.rpc.proto.GapSolverTaskMessage;
 import io.arimadb.rpc.proto.LikelihoodSpecMessage;
+import io.arimadb.rpc.proto.NeighborhoodTaskMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;
 import io.arimadb.rpc.proto.SampleTaskMessage;
 import io.arimadb.rpc.proto.SegmentTaskMessage;
@@ -50,6 +52,18 @@ final class LikelihoodMessages {
                 message.getHistoryLength(),
                 message.getSeriesRowCount(),
                 EstimatorVersion.fromMessage(message.getEstimatorVersion()));
+    }
+
+    static NeighborhoodTaskMessage toMessage(NeighborhoodTask task) {
+        return NeighborhoodTaskMessage.newBuilder()
+                .setFilter(toMessage(task.filter()))
+                .setChunkCount(task.chunkCount())
+                .setFilledRowCount(task.filledRowCount())
+                .build();
+    }
+
+    static NeighborhoodTask toTask(NeighborhoodTaskMessage message) {
+        return new NeighborhoodTask(toTask(message.getFilter()), message.getChunkCount(), message.getFilledRowCount());
     }
 
     static SegmentTaskMessage toMessage(SegmentTask task) {

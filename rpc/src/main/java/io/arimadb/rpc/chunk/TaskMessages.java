@@ -14,6 +14,7 @@ import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.filter.LagRankTask;
+import io.arimadb.model.likelihood.filter.NeighborhoodTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.sample.SampleTask;
@@ -85,6 +86,7 @@ public final class TaskMessages {
                         .setLagCount(task.lagCount())
                         .setCenter(task.center());
             case FilterTask task -> message.setFilter(LikelihoodMessages.toMessage(task));
+            case NeighborhoodTask task -> message.setNeighborhood(LikelihoodMessages.toMessage(task));
             case SegmentTask task -> message.setSegment(LikelihoodMessages.toMessage(task));
             case SampleTask task -> message.setSample(LikelihoodMessages.toMessage(task));
             case SegmentLengthTask _ -> message.getSegmentLengthBuilder();
@@ -164,6 +166,7 @@ public final class TaskMessages {
                         task.getLagCount(),
                         task.getCenter());
             }
+            case NEIGHBORHOOD -> LikelihoodMessages.toTask(message.getNeighborhood());
             case FILTER -> LikelihoodMessages.toTask(message.getFilter());
             case SEGMENT -> LikelihoodMessages.toTask(message.getSegment());
             case SAMPLE -> LikelihoodMessages.toTask(message.getSample());

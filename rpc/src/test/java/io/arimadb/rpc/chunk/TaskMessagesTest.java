@@ -18,6 +18,7 @@ import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.filter.LagRankTask;
+import io.arimadb.model.likelihood.filter.NeighborhoodTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
@@ -133,6 +134,10 @@ class TaskMessagesTest {
                     1L << 33,
                     EstimatorVersion.SECOND);
             assertThat(copyThroughBytes(task)).isEqualTo(task);
+            if (mode == FilterTask.Mode.SEEDED_SUMS) {
+                NeighborhoodTask neighborhood = new NeighborhoodTask(task, 7, 1L << 32);
+                assertThat(copyThroughBytes(neighborhood)).isEqualTo(neighborhood);
+            }
         }
     }
 

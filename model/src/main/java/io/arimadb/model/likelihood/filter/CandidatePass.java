@@ -48,7 +48,8 @@ final class CandidatePass {
                         task.mode() != Mode.TRANSFER,
                         task.seriesRowCount(),
                         derivatives,
-                        task.version()))
+                        task.version(),
+                        null))
                 : Optional.empty();
     }
 

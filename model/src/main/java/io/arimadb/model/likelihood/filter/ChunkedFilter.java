@@ -11,6 +11,7 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.Neighborhood;
 import io.arimadb.model.likelihood.filter.FilterTask.Mode;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.ArrayList;
@@ -86,6 +87,15 @@ public final class ChunkedFilter implements Likelihood {
         batch.evaluateRemaining(allowsDoubles, remaining -> runScan(remaining, Precision.DOUBLE));
         batch.evaluateRemaining(_ -> true, remaining -> runScan(remaining, Precision.COMPENSATED));
         return batch.results;
+    }
+
+    @Override
+    public Optional<Neighborhood> evaluateNeighborhood(DD[] center, List<DD[]> neighbors) {
+        if (!version.isAtLeast(EstimatorVersion.THIRD) || !NeighborhoodRunner.savesWork(series, spec, center.length)) {
+            return Optional.empty();
+        }
+        NeighborhoodRunner runner = new NeighborhoodRunner(series, neighbors);
+        return evaluateSeeded(center, runner::runPass).map(runner::toNeighborhood);
     }
 
     /** Returns whether the chunks with few missing rows are solved as least-squares problems. */

@@ -28,6 +28,7 @@ final class SparseEvaluation {
      * @param windows that of the chunk, and optionally that of its overlap
      * @param needsSums whether the second sweep runs
      * @param derivatives receives half of the derivative of SSE by each differenced row
+     * @param hessian receives the windows, which must each be one range
      */
     record Request(
             FilterModel model,
@@ -37,7 +38,12 @@ final class SparseEvaluation {
             boolean needsSums,
             long seriesRowCount,
             @Nullable ChunkVector derivatives,
-            EstimatorVersion version) {}
+            EstimatorVersion version,
+            @Nullable ChunkHessian hessian) {
+        Request withHessian(@Nullable ChunkHessian target) {
+            return new Request(model, rows, input, windows, needsSums, seriesRowCount, derivatives, version, target);
+        }
+    }
 
     /**
      * @param transfers one for each window

@@ -28,6 +28,7 @@ final class SparseWindow {
     private final Request request;
     private final int sign;
     private final @Nullable RowDerivatives derivatives;
+    private final @Nullable ChunkHessian hessian;
     private final int size;
     private final BlockSweep sweep;
     /** For each missing row its score, and then its correction. */
@@ -66,6 +67,7 @@ final class SparseWindow {
         sign = index == 0 ? 1 : -1;
         ChunkVector target = evaluation.derivatives();
         derivatives = target == null ? null : new RowDerivatives(model, target, sign);
+        hessian = evaluation.hessian();
         size = model.shape.getSize();
         sweep = new BlockSweep(model.expanded, basis, layout.missingRows);
         values = new double[getValueCount(layout)];
@@ -107,6 +109,9 @@ final class SparseWindow {
                     range,
                     new PieceScan(tables, pieces, layout.missingRows, boundaries),
                     new InformationFilter(tables, layout.getPlan(index, basis), version, buffers, values, endIndex));
+        }
+        if (hessian != null) {
+            hessian.addWindow(new SolvedWindow(sign, layout, basis, values));
         }
     }
 

@@ -1,0 +1,86 @@
+package io.arimadb.model.optimizer;
+
+import com.google.common.collect.Lists;
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.Neighborhood;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sums of a likelihood with the Hessian of its generalized sum of squares on all rows, from one pass in doubles. See journal/analytic-hessian.md.
+ *
+ * @param hessian null if the checks cannot vouch for it
+ */
+record RowExpansion(LikelihoodSums sums, DD @Nullable [][] hessian) {
+    /** The relative error of a variance in any direction. Standard errors must be within 1%. */
+    private static final double MAX_EXTRAPOLATION_ERROR = 2e-3;
+
+    /** The largest sum of the variance inflation factors. The Hessian's elements are sums in doubles. */
+    private static final double MAX_CONDITION = 1e9;
+
+    /**
+     * Returns empty, without a pass, if {@code likelihood} cannot {@linkplain Likelihood#evaluateNeighborhood do that}.
+     *
+     * @param coefficients doubles
+     * @param approximation an expansion of a similar sum of squares of {@code rowCount} rows near {@code coefficients}, which chooses the directions of the differences
+     */
+    static Optional<RowExpansion> find(
+            Likelihood likelihood,
+            ParameterTransform transform,
+            DD[] coefficients,
+            Quadratic approximation,
+            long rowCount) {
+        LocalModel model = new LocalModel(transform, transform.toPoint(coefficients), approximation, false, false);
+        if (!model.getObjective().isFinite()) {
+            return Optional.empty();
+        }
+        double cancellation = new RoundingCheck(transform, rowCount, () -> 0).computeCancellation(model);
+        DifferenceHessian differences =
+                new DifferenceHessian(transform, model, coefficients, Precision.DOUBLE, cancellation, false);
+        return likelihood
+                .evaluateNeighborhood(coefficients, differences.getCandidates())
+                .map(found -> new RowExpansion(found.center(), findHessian(found, differences)));
+    }
+
+    private static DD @Nullable [][] findHessian(Neighborhood neighborhood, DifferenceHessian differences) {
+        if (neighborhood.neighbors().isEmpty()) {
+            return null;
+        }
+        DifferenceHessian.Result result = computeHessian(differences, neighborhood.center(), neighborhood.neighbors());
+        Cholesky factorization = new Cholesky(result.hessian(), 0);
+        if (!(result.asymmetry() <= DifferenceHessian.MAX_ASYMMETRY) || !factorization.isPositiveDefinite()) {
+            return null;
+        }
+        DD[][] perturbed = computeHessian(differences, neighborhood.center(), neighborhood.perturbedNeighbors())
+                .hessian();
+        DD[][] inverse = DoubleDoubles.invertMatrix(result.hessian());
+        double condition = 0;
+        double squaredError = 0;
+        DD[][] errors = new DD[inverse.length][];
+        for (int i = 0; i < inverse.length; i++) {
+            condition += inverse[i][i].hi() * result.hessian()[i][i].hi();
+            errors[i] = factorization.solveSystem(DoubleDoubles.subtractVectors(perturbed[i], result.hessian()[i]));
+        }
+        // The trace of the square of the relative error is the sum of its squared eigenvalues.
+        for (int i = 0; i < errors.length; i++) {
+            for (int j = 0; j < errors.length; j++) {
+                squaredError += errors[i][j].hi() * errors[j][i].hi();
+            }
+        }
+        return condition <= MAX_CONDITION && squaredError <= MAX_EXTRAPOLATION_ERROR * MAX_EXTRAPOLATION_ERROR
+                ? result.hessian()
+                : null;
+    }
+
+    private static DifferenceHessian.Result computeHessian(
+            DifferenceHessian differences, LikelihoodSums center, List<LikelihoodSums> neighbors) {
+        return differences.computeHessian(
+                center.computeGeneralizedGradient(),
+                Lists.transform(neighbors, LikelihoodSums::computeGeneralizedGradient));
+    }
+}
