@@ -1,8 +1,12 @@
 package io.arimadb.model.series;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Executes tasks on one chunk. A result depends only on the chunk's values and on its own {@link TaskInput}. */
 public final class ChunkOperations {
@@ -13,18 +17,18 @@ public final class ChunkOperations {
 
     /** Returns one result per element of {@code inputs}, computed on the calling thread. */
     public static List<TaskResult> execute(ChunkValues values, List<TaskInput> inputs) {
-        Iterator<TaskResult> evaluations = splitEvaluations(inputs).stream()
-                .flatMap(batch -> batch.getFirst().task().executeBatch(values, batch).stream())
-                .toList()
-                .iterator();
-        List<TaskResult> results = new ArrayList<>();
-        for (TaskInput input : inputs) {
-            results.add(
-                    input.task().isEvaluation()
-                            ? evaluations.next()
-                            : input.task().execute(values, input));
+        Map<TaskInput, TaskResult> evaluations = new IdentityHashMap<>();
+        for (List<TaskInput> batch : splitEvaluations(inputs)) {
+            List<TaskResult> batchResults = batch.getFirst().task().executeBatch(values, batch);
+            for (int i = 0; i < batch.size(); i++) {
+                evaluations.put(batch.get(i), batchResults.get(i));
+            }
         }
-        return results;
+        return inputs.stream()
+                .map(input -> input.task().isEvaluation()
+                        ? requireNonNull(evaluations.get(input))
+                        : input.task().execute(values, input))
+                .toList();
     }
 
     /** Returns a bound on what {@link #execute} allocates at one time for a chunk of {@code rowCount} rows, besides results. */
@@ -43,7 +47,9 @@ public final class ChunkOperations {
     private static List<List<TaskInput>> splitEvaluations(List<TaskInput> inputs) {
         List<List<TaskInput>> batches = new ArrayList<>();
         long batchBytes = 0;
-        for (TaskInput input : inputs) {
+        // This puts the tasks of one class together, and keeps their order.
+        for (TaskInput input :
+                Multimaps.index(inputs, own -> own.task().getClass()).values()) {
             if (input.task().isEvaluation()) {
                 long workingBytes = input.task().estimateSize(1, 0).workingBytes();
                 if (batches.isEmpty()
