@@ -2,7 +2,6 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.EstimatorVersion;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,12 +17,13 @@ import java.util.stream.IntStream;
  *
  * @param codes for a jump, twice its length, plus 1 if its row is missing; for a cluster, the complement of its index in {@code groups}
  * @param groups one for each distinct pattern
+ * @param tree has the most frequent interior patterns
  */
-record EventPlan(int[] codes, List<Group> groups, int jumpCount, int clusterCount) {
-    // The transfers of a plan have this many rows in all, or one for this many rows of the range if that is more. The
-    // first exceeds the longest short gap.
-    private static final int MIN_TRANSFER_ROW_BUDGET = 320;
-    private static final int ROWS_PER_TRANSFER_ROW = 512;
+record EventPlan(int[] codes, List<Group> groups, PatternTree tree, int jumpCount, int clusterCount) {
+    // A tree has at most this many nodes, or one for this many rows of the range if that is more. The first exceeds the
+    // longest short gap.
+    private static final int MIN_NODE_BUDGET = 320;
+    private static final int ROWS_PER_NODE = 512;
 
     /**
      * The rows of a cluster. Immutable: callers must not write to {@code missingRows}.
@@ -42,11 +42,11 @@ record EventPlan(int[] codes, List<Group> groups, int jumpCount, int clusterCoun
      *
      * @param missingRows those of {@code pattern}
      * @param laterCounts for each cluster, in the plan's order, the number of the range's missing rows after it
-     * @param allowsTransfer whether a {@link PatternTransfer} is worth its computation
+     * @param nodes those of the pattern's rows, or none if the tree does not have it
      */
-    record Group(Pattern pattern, int[] missingRows, int[] laterCounts, boolean allowsTransfer) {
+    record Group(Pattern pattern, int[] missingRows, int[] laterCounts, int[] nodes) {
         boolean usesTransfer(EstimatorVersion version) {
-            return allowsTransfer && version.isAtLeast(EstimatorVersion.THIRD);
+            return nodes.length > 0 && version.isAtLeast(EstimatorVersion.THIRD);
         }
     }
 
@@ -94,11 +94,9 @@ record EventPlan(int[] codes, List<Group> groups, int jumpCount, int clusterCoun
             codes[eventCount] = ~builder.index;
             row = startRow - 1;
         }
-        return new EventPlan(
-                Arrays.copyOf(codes, eventCount),
-                listGroups(builders, endRow - firstRow),
-                jumpCount,
-                eventCount - jumpCount);
+        PatternTree.Builder tree = new PatternTree.Builder(getMaxNodeCount(endRow - firstRow));
+        List<Group> groups = listGroups(builders, tree);
+        return new EventPlan(Arrays.copyOf(codes, eventCount), groups, tree.build(), jumpCount, eventCount - jumpCount);
     }
 
     /** Returns the doubles that the filter records for a {@link ResidualBasis} of {@code size}. */
@@ -112,35 +110,33 @@ record EventPlan(int[] codes, List<Group> groups, int jumpCount, int clusterCoun
         return length;
     }
 
-    /** Returns a bound on the doubles that the transfers of a range of {@code rowCount} rows take. */
+    /** Returns a bound on the doubles that the transfers of a range of {@code rowCount} rows take. Half is for each pattern's buffers. */
     static long estimateTransferDoubleCount(int rowCount) {
-        return Math.max(
-                PatternTransfer.estimateDoubleCount(MIN_TRANSFER_ROW_BUDGET),
-                (long) PatternTransfer.DOUBLES_PER_ROW * (rowCount / ROWS_PER_TRANSFER_ROW));
+        return 2L * PatternRows.getTapeLength(getMaxNodeCount(rowCount), ResidualBasis.MAX_SIZE);
     }
 
-    /** Gives transfers to the most frequent patterns that repeat. A short range often has one cluster, whose transfer another range has computed. */
-    private static List<Group> listGroups(Map<Pattern, GroupBuilder> builders, int rowCount) {
-        List<Group> groups = new ArrayList<>();
-        builders.forEach((pattern, builder) -> groups.add(new Group(
-                pattern,
-                pattern.missingRows.stream().toArray(),
-                builder.laterCounts.build().toArray(),
-                false)));
-        List<Integer> candidates = IntStream.range(0, groups.size())
-                .filter(index -> groups.get(index).pattern.isInterior)
-                .boxed()
-                .sorted(Comparator.comparingInt(index -> -groups.get(index).laterCounts.length))
+    private static int getMaxNodeCount(int rowCount) {
+        return Math.max(MIN_NODE_BUDGET, rowCount / ROWS_PER_NODE);
+    }
+
+    /** Adds the patterns to {@code tree}, the most frequent first. */
+    private static List<Group> listGroups(Map<Pattern, GroupBuilder> builders, PatternTree.Builder tree) {
+        Group[] groups = new Group[builders.size()];
+        List<Pattern> patterns = List.copyOf(builders.keySet());
+        List<int[]> laterCounts = builders.values().stream()
+                .map(builder -> builder.laterCounts.build().toArray())
                 .toList();
-        long freeCount = estimateTransferDoubleCount(rowCount);
-        for (int index : candidates) {
-            Group group = groups.get(index);
-            long doubleCount = PatternTransfer.estimateDoubleCount(group.pattern.rowCount);
-            if (doubleCount <= freeCount && (group.laterCounts.length > 1 || candidates.size() == 1)) {
-                freeCount -= doubleCount;
-                groups.set(index, new Group(group.pattern, group.missingRows, group.laterCounts, true));
-            }
-        }
-        return groups;
+        IntStream.range(0, groups.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> -laterCounts.get(index).length))
+                .forEachOrdered(index -> {
+                    Pattern pattern = patterns.get(index);
+                    groups[index] = new Group(
+                            pattern,
+                            pattern.missingRows.stream().toArray(),
+                            laterCounts.get(index),
+                            pattern.isInterior ? tree.addPattern(pattern) : new int[0]);
+                });
+        return List.of(groups);
     }
 }

@@ -1,11 +1,14 @@
 package io.arimadb.model.likelihood.filter;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.filter.EventPlan.Group;
 import io.arimadb.model.likelihood.filter.EventPlan.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.hipparchus.util.MathArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ final class InformationFilter {
     /** For each group of the plan, or null where its clusters run row by row. */
     private final @Nullable PatternFilter[] filtersByGroup;
 
+    private final Supplier<PatternRows> patternRows;
     private final List<PatternFilter> patternFilters = new ArrayList<>();
     private final BasisDerivatives derivatives = new BasisDerivatives();
 
@@ -52,12 +56,14 @@ final class InformationFilter {
         double[] tape =
                 buffers.getArray(SolverBuffers.Buffer.TAPE, (int) plan.getTapeLength(tables.basis.size, version));
         jumps = new JumpFilter(tables, plan, pivots, tape);
+        patternRows = Suppliers.memoize(() -> tables.basis.memo.getRows(plan.tree(), buffers));
         filtersByGroup = new PatternFilter[plan.groups().size()];
         int tapeIndex = plan.jumpCount() * JumpFilter.TAPE_LENGTH;
         for (int index = 0; index < filtersByGroup.length; index++) {
             Group group = plan.groups().get(index);
             if (group.usesTransfer(version)) {
-                PatternFilter filter = new PatternFilter(tables.basis, group, pivots, tape, tapeIndex);
+                PatternFilter filter =
+                        new PatternFilter(tables.basis, patternRows.get(), group, pivots, tape, tapeIndex);
                 filtersByGroup[index] = filter;
                 patternFilters.add(filter);
                 tapeIndex += PatternFilter.getTapeLength(group);
@@ -137,7 +143,11 @@ final class InformationFilter {
             cluster--;
             event--;
         }
-        patternFilters.forEach(filter -> filter.addDerivatives(sign, derivatives));
+        if (!patternFilters.isEmpty()) {
+            patternRows
+                    .get()
+                    .addDerivatives(Lists.transform(patternFilters, PatternFilter::getClusters), sign, derivatives);
+        }
         Arrays.setAll(derivatives.byGram, index -> start[index] - covariance[index]);
         tables.derivatives.addMultiple(1, derivatives);
         MathArrays.scaleInPlace(sign, covariance);

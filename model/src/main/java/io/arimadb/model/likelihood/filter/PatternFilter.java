@@ -9,7 +9,7 @@ import static io.arimadb.model.likelihood.filter.ResidualBasis.CORE_SIZE;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.likelihood.filter.EventPlan.Group;
-import io.arimadb.model.likelihood.filter.PatternTransfer.Covariances;
+import io.arimadb.model.likelihood.filter.PatternRows.Covariances;
 import java.util.Arrays;
 
 /**
@@ -22,12 +22,13 @@ final class PatternFilter {
 
     private final ResidualBasis basis;
     private final PatternTransfer transfer;
+    private final PatternLanes lanes;
+    private final int[] nodes;
     private final Pivots pivots;
     private final int[] laterCounts;
     /** Those of the pattern, counted from its last row. */
     private final int[] missingRows;
 
-    private final int rowCount;
     private final int tileLength;
     private final double[] tape;
     private final int firstTileIndex;
@@ -53,14 +54,15 @@ final class PatternFilter {
     private int cluster;
 
     /** Uses {@link #getTapeLength} elements of {@code tape} from {@code tapeIndex} on. */
-    PatternFilter(ResidualBasis basis, Group group, Pivots pivots, double[] tape, int tapeIndex) {
+    PatternFilter(ResidualBasis basis, PatternRows rows, Group group, Pivots pivots, double[] tape, int tapeIndex) {
         this.pivots = pivots;
         this.tape = tape;
         this.basis = basis;
-        transfer = basis.memo.getTransfer(group.pattern());
+        nodes = group.nodes();
+        transfer = rows.getTransfer(nodes[nodes.length - 1]);
+        lanes = rows.lanes;
         laterCounts = group.laterCounts();
         missingRows = group.missingRows();
-        rowCount = group.pattern().rowCount();
         tileLength = getTileLength(group);
         firstRecordIndex = tapeIndex;
         firstTileIndex = tapeIndex + laterCounts.length * CLUSTER_TAPE_LENGTH;
@@ -82,27 +84,27 @@ final class PatternFilter {
                     tape[tileIndex + missingRows[i] * LANE_COUNT + lane] = pivots.values[valueIndex - i];
                 }
             }
-            pivots.explainedSse += transfer.lanes.eliminateScores(tape, tileIndex);
+            pivots.explainedSse += lanes.eliminateScores(nodes, tape, tileIndex);
         }
-        pivots.addLogDeterminant(laterCounts.length * transfer.logDeterminant);
+        pivots.addLogDeterminant(laterCounts.length * transfer.logDeterminant());
     }
 
     /** Runs the next cluster backward on {@code M} and {@code m}. */
     void eliminateCluster(double[] information, double[] score) {
         CoreMatrices.readBlock(information, basis.coreIndex, reduction);
-        multiplyAdd(reduction, transfer.covariance, ZERO, matrix);
+        multiplyAdd(reduction, transfer.covariance(), ZERO, matrix);
         for (int index = 0; index < CoreMatrices.LENGTH; index++) {
             matrix[index] = (index % (CORE_SIZE + 1) == 0 ? 1 : 0) - matrix[index];
         }
         pivots.multiplyWeight(1 / CoreMatrices.solveInPlace(matrix, reduction));
-        multiplyAdd(reduction, transfer.transition, ZERO, product);
-        multiplyAdd(transfer.transposedTransition, product, transfer.information, matrix);
+        multiplyAdd(reduction, transfer.transition(), ZERO, product);
+        multiplyAdd(transfer.transposedTransition(), product, transfer.information(), matrix);
         CoreMatrices.writeBlock(matrix, information, basis.coreIndex);
 
         System.arraycopy(score, basis.lagCount, vector, 0, CORE_SIZE);
         solveMultiplier(tape, getEdgeIndex());
         pivots.explainedSse += computeDot(offset, multiplier) + computeDot(vector, endState);
-        transformVector(transfer.transposedTransition, multiplier, addend, vector);
+        transformVector(transfer.transposedTransition(), multiplier, addend, vector);
         System.arraycopy(vector, 0, score, basis.lagCount, CORE_SIZE);
         System.arraycopy(reduction, 0, tape, getRecordIndex(), CoreMatrices.LENGTH);
         System.arraycopy(multiplier, 0, tape, getRecordIndex() + CoreMatrices.LENGTH, CORE_SIZE);
@@ -117,17 +119,17 @@ final class PatternFilter {
             System.arraycopy(
                     products.scores, (products.valueIndex - 1 - i) * WIDTH, tile, missingRows[i] * WIDTH, WIDTH);
         }
-        transfer.lanes.eliminateScores(tile, 0);
+        lanes.eliminateScores(nodes, tile, 0);
         for (int row : missingRows) {
-            products.setInnovations(tile, row * WIDTH, transfer.lanes.getWeight(row));
+            products.setInnovations(tile, row * WIDTH, lanes.getWeight(nodes[row]));
         }
         System.arraycopy(tape, getRecordIndex(), reduction, 0, CoreMatrices.LENGTH);
         int coreIndex = basis.lagCount * WIDTH;
         for (int lane = 0; lane < WIDTH; lane++) {
             readLane(products.stateScores, coreIndex + lane, vector);
-            solveMultiplier(tile, rowCount * WIDTH + lane);
+            solveMultiplier(tile, nodes.length * WIDTH + lane);
             products.setFactors(lane, offset, multiplier, vector, endState);
-            transformVector(transfer.transposedTransition, multiplier, addend, vector);
+            transformVector(transfer.transposedTransition(), multiplier, addend, vector);
             writeLane(vector, products.stateScores, coreIndex + lane);
         }
         products.addFactors();
@@ -145,7 +147,7 @@ final class PatternFilter {
         System.arraycopy(tape, getRecordIndex(), reduction, 0, CoreMatrices.LENGTH);
         System.arraycopy(state, basis.lagCount, vector, 0, CORE_SIZE);
         int multiplierIndex = getEdgeIndex() + CORE_SIZE * LANE_COUNT;
-        transformVector(transfer.transition, vector, ZERO, endState);
+        transformVector(transfer.transition(), vector, ZERO, endState);
         if (hasScores) {
             System.arraycopy(tape, getRecordIndex() + CoreMatrices.LENGTH, addend, 0, CORE_SIZE);
             transformVector(reduction, endState, addend, multiplier);
@@ -159,7 +161,7 @@ final class PatternFilter {
         } else {
             transformVector(reduction, endState, ZERO, multiplier);
         }
-        transformVector(transfer.covariance, multiplier, endState, vector);
+        transformVector(transfer.covariance(), multiplier, endState, vector);
         Arrays.fill(state, 0);
         System.arraycopy(vector, 0, state, basis.lagCount, CORE_SIZE);
     }
@@ -168,7 +170,7 @@ final class PatternFilter {
     void solveCorrections() {
         for (int first = 0; first < laterCounts.length; first += LANE_COUNT) {
             int tileIndex = getLaneIndex(first);
-            transfer.lanes.solveCorrections(tape, tileIndex);
+            lanes.solveCorrections(nodes, tape, tileIndex);
             for (int lane = 0; lane < Math.min(LANE_COUNT, laterCounts.length - first); lane++) {
                 int valueIndex = pivots.endIndex - 1 - laterCounts[first + lane];
                 for (int i = 0; i < missingRows.length; i++) {
@@ -186,7 +188,7 @@ final class PatternFilter {
         CoreMatrices.addMultiple(covariances.state(), 1, matrix);
 
         // The factor is the derivative of the multiplier by the start state.
-        multiplyAdd(reduction, transfer.transition, ZERO, factor);
+        multiplyAdd(reduction, transfer.transition(), ZERO, factor);
         multiplyAdd(factor, matrix, ZERO, product);
         CoreMatrices.addMultiple(covariances.multiplierByState(), 1, product);
         CoreMatrices.transpose(factor, transposed);
@@ -194,20 +196,20 @@ final class PatternFilter {
         CoreMatrices.addMultiple(covariances.multiplier(), sign, reduction);
 
         // The transposed matrix becomes the derivative of the end state by the start state.
-        multiplyAdd(transfer.covariance, factor, transfer.transition, product);
+        multiplyAdd(transfer.covariance(), factor, transfer.transition(), product);
         CoreMatrices.transpose(product, transposed);
         multiplyAdd(product, matrix, ZERO, factor);
         multiplyAdd(factor, transposed, ZERO, matrix);
-        multiplyAdd(transfer.covariance, reduction, ZERO, product);
-        multiplyAdd(product, transfer.covariance, transfer.covariance, factor);
+        multiplyAdd(transfer.covariance(), reduction, ZERO, product);
+        multiplyAdd(product, transfer.covariance(), transfer.covariance(), factor);
         CoreMatrices.addMultiple(matrix, sign, factor);
         Arrays.fill(covariance, 0);
         CoreMatrices.writeBlock(matrix, covariance, basis.coreIndex);
     }
 
-    /** Adds {@code sign} times the derivatives of all clusters, after the forward sweep of the covariance. */
-    void addDerivatives(int sign, BasisDerivatives derivatives) {
-        transfer.addDerivatives(covariances, sign * laterCounts.length, derivatives);
+    /** Requires the forward sweep of the covariance. */
+    PatternRows.Clusters getClusters() {
+        return new PatternRows.Clusters(nodes[nodes.length - 1], laterCounts.length, covariances);
     }
 
     /**
@@ -217,9 +219,9 @@ final class PatternFilter {
     private void solveMultiplier(double[] tile, int edgeIndex) {
         readLane(tile, edgeIndex, addend);
         readLane(tile, edgeIndex + CORE_SIZE * LANE_COUNT, offset);
-        transformVector(transfer.covariance, vector, offset, endState);
+        transformVector(transfer.covariance(), vector, offset, endState);
         transformVector(reduction, endState, vector, multiplier);
-        transformVector(transfer.covariance, multiplier, offset, endState);
+        transformVector(transfer.covariance(), multiplier, offset, endState);
     }
 
     private int getLaneIndex(int clusterIndex) {
@@ -227,7 +229,7 @@ final class PatternFilter {
     }
 
     private int getEdgeIndex() {
-        return getLaneIndex(cluster) + rowCount * LANE_COUNT;
+        return getLaneIndex(cluster) + nodes.length * LANE_COUNT;
     }
 
     private int getRecordIndex() {

@@ -6,11 +6,10 @@ import static io.arimadb.model.likelihood.filter.ResidualBasis.MAX_SIZE;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.series.ChunkValues.SPECIES;
 
-import io.arimadb.model.likelihood.filter.EventPlan.Pattern;
 import jdk.incubator.vector.DoubleVector;
 
 /**
- * Runs the scores of a {@link PatternTransfer} with one cluster in each lane. A <i>tile</i> has a step for each row, from the last on, and then
+ * Runs the scores of a {@link PatternTransfer} with one cluster in each lane. A <i>tile</i> has a step for each of its {@code nodes}, and then
  * {@link #EDGE_STEP_COUNT} steps. The state is padded at its start to {@link ResidualBasis#MAX_SIZE}, so that its core is in the same registers at any size.
  *
  * <p>The loops call no helper that takes or returns a vector, since one that is not inlined allocates it on the heap.
@@ -18,47 +17,40 @@ import jdk.incubator.vector.DoubleVector;
 final class PatternLanes {
     static final int EDGE_STEP_COUNT = 2 * CORE_SIZE;
 
-    /** A row has the gain of the state, that of the multiplier, and the weight. All are 0 for a reading. */
-    static final int ROW_LENGTH = MAX_SIZE + CORE_SIZE + 1;
+    // The record of a node starts with the gain of the state, that of the multiplier, and the weight. All are 0 for a
+    // reading.
+    static final int MULTIPLIER_OFFSET = MAX_SIZE;
+    static final int WEIGHT_OFFSET = MULTIPLIER_OFFSET + CORE_SIZE;
+    static final int GAIN_COUNT = WEIGHT_OFFSET + 1;
 
-    private static final int WEIGHT_OFFSET = ROW_LENGTH - 1;
-
-    private final int size;
-    private final int rowCount;
     private final double[] gains;
+    private final int recordLength;
     private final double[] impulse = new double[MAX_SIZE];
     private final double[] coreStep = new double[CoreMatrices.LENGTH];
     /** The element of {@code A} from the core to the last lag. */
     private final double linkWeight;
 
-    PatternLanes(ResidualBasis basis, Pattern pattern) {
-        size = basis.size;
-        rowCount = pattern.rowCount();
-        gains = new double[rowCount * ROW_LENGTH];
-        System.arraycopy(basis.impulse, 0, impulse, MAX_SIZE - size, size);
+    /** @param gains has a record of {@code recordLength} for each node of a {@link PatternTree} */
+    PatternLanes(ResidualBasis basis, double[] gains, int recordLength) {
+        this.gains = gains;
+        this.recordLength = recordLength;
+        System.arraycopy(basis.impulse, 0, impulse, MAX_SIZE - basis.size, basis.size);
         CoreMatrices.readBlock(basis.step, basis.coreIndex, coreStep);
         linkWeight = basis.step[basis.coreIndex - WIDTH];
     }
 
-    /** Initializes a missing {@code row} from its record of {@link ClusterRows} at {@code tapeIndex}. */
-    void setGains(int row, double[] tape, int tapeIndex, double[] multiplierGains) {
-        System.arraycopy(tape, tapeIndex, gains, row * ROW_LENGTH + MAX_SIZE - size, size);
-        System.arraycopy(multiplierGains, row * CORE_SIZE, gains, row * ROW_LENGTH + MAX_SIZE, CORE_SIZE);
-        gains[row * ROW_LENGTH + WEIGHT_OFFSET] = tape[tapeIndex + size];
-    }
-
-    double getWeight(int row) {
-        return gains[row * ROW_LENGTH + WEIGHT_OFFSET];
+    double getWeight(int node) {
+        return gains[node * recordLength + WEIGHT_OFFSET];
     }
 
     /**
      * Replaces the scores of the tile at {@code tileIndex} by the innovations from an {@code m} of 0, and writes the start {@code m} and the offset to
      * its edge steps. The scores of readings must be finite. Returns what the corrections of all lanes subtract from the sum of squares.
      */
-    double eliminateScores(double[] tile, int tileIndex) {
+    double eliminateScores(int[] nodes, double[] tile, int tileIndex) {
         double[] explainedSums = new double[LANE_COUNT];
         for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-            eliminateLanes(tile, tileIndex, lane, explainedSums);
+            eliminateLanes(nodes, tile, tileIndex, lane, explainedSums);
         }
         double sum = 0;
         for (double laneSum : explainedSums) {
@@ -68,14 +60,14 @@ final class PatternLanes {
     }
 
     /** Replaces the innovations by the corrections, given the start state and the multiplier in the edge steps. */
-    void solveCorrections(double[] tile, int tileIndex) {
+    void solveCorrections(int[] nodes, double[] tile, int tileIndex) {
         for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-            solveLanes(tile, tileIndex + lane);
+            solveLanes(nodes, tile, tileIndex + lane);
         }
     }
 
-    private void eliminateLanes(double[] tile, int tileIndex, int lane, double[] explainedSums) {
-        int edgeIndex = tileIndex + lane + rowCount * LANE_COUNT;
+    private void eliminateLanes(int[] nodes, double[] tile, int tileIndex, int lane, double[] explainedSums) {
+        int edgeIndex = tileIndex + lane + nodes.length * LANE_COUNT;
         DoubleVector h0 = DoubleVector.broadcast(SPECIES, impulse[0]);
         DoubleVector h1 = DoubleVector.broadcast(SPECIES, impulse[1]);
         DoubleVector h2 = DoubleVector.broadcast(SPECIES, impulse[2]);
@@ -104,7 +96,9 @@ final class PatternLanes {
         DoubleVector offset0 = explained;
         DoubleVector offset1 = explained;
         DoubleVector offset2 = explained;
-        for (int index = tileIndex + lane, g = 0; index < edgeIndex; index += LANE_COUNT, g += ROW_LENGTH) {
+        for (int row = 0; row < nodes.length; row++) {
+            int index = tileIndex + lane + row * LANE_COUNT;
+            int g = nodes[row] * recordLength;
             DoubleVector lagSum = h0.fma(lag0, h1.mul(lag1)).add(h2.fma(lag2, h3.mul(lag3)));
             DoubleVector innovation = DoubleVector.fromArray(SPECIES, tile, index)
                     .sub(lagSum)
@@ -136,8 +130,8 @@ final class PatternLanes {
         explained.intoArray(explainedSums, lane);
     }
 
-    private void solveLanes(double[] tile, int firstIndex) {
-        int edgeIndex = firstIndex + rowCount * LANE_COUNT;
+    private void solveLanes(int[] nodes, double[] tile, int firstIndex) {
+        int edgeIndex = firstIndex + nodes.length * LANE_COUNT;
         DoubleVector h0 = DoubleVector.broadcast(SPECIES, impulse[0]);
         DoubleVector h1 = DoubleVector.broadcast(SPECIES, impulse[1]);
         DoubleVector h2 = DoubleVector.broadcast(SPECIES, impulse[2]);
@@ -165,9 +159,9 @@ final class PatternLanes {
         DoubleVector lag1 = lag0;
         DoubleVector lag2 = lag0;
         DoubleVector lag3 = lag0;
-        for (int index = edgeIndex - LANE_COUNT, g = gains.length - ROW_LENGTH;
-                index >= firstIndex;
-                index -= LANE_COUNT, g -= ROW_LENGTH) {
+        for (int row = nodes.length - 1; row >= 0; row--) {
+            int index = firstIndex + row * LANE_COUNT;
+            int g = nodes[row] * recordLength;
             DoubleVector sum = DoubleVector.broadcast(SPECIES, gains[g + WEIGHT_OFFSET])
                     .mul(DoubleVector.fromArray(SPECIES, tile, index));
             sum = DoubleVector.broadcast(SPECIES, gains[g + 7]).fma(multiplier0, sum);

@@ -7,6 +7,7 @@ package io.arimadb.model.likelihood.filter;
 final class SolverBuffers {
     enum Buffer {
         TAPE,
+        PATTERN_ROWS,
         IMPULSES,
         CROSSES,
         JUMPS,

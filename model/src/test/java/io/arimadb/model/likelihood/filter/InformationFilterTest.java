@@ -45,7 +45,7 @@ class InformationFilterTest {
         FilterRun run = new FilterRun(EstimatorVersion.THIRD, scores);
         List<double[]> actual = run.listResults();
 
-        assertThat(run.plan.groups()).anyMatch(group -> group.allowsTransfer() && group.laterCounts().length > WIDTH);
+        assertThat(run.plan.groups()).anyMatch(group -> group.nodes().length > 0 && group.laterCounts().length > WIDTH);
         for (int index = 0; index < expected.size(); index++) {
             double scale = Arrays.stream(expected.get(index)).map(Math::abs).reduce(1, Math::max);
             assertThat(actual.get(index))
