@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Chooses the local maximum of a likelihood. The first run starts at the CSS minimum of the {@link StartSeries}. The result is a function
@@ -121,22 +120,17 @@ final class MaximumSearch {
         boolean acceptsEstimate =
                 series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
         NestedComparison comparison = new NestedComparison(order, starts, plan, plans);
-        Map<Order, SampledMaximum> sampled = Map.of();
-        if (hasHessiansOfSeries && !acceptsEstimate && isLong(series.getRowCount())) {
-            sampled = FilledMinimum.of(order, levels, first)
-                    .map(own -> SampledMaximum.findAll(
-                            series,
-                            Stream.concat(Stream.of(own), comparison.excludeConvexRegion(own, options).stream())
-                                    .toList()))
-                    .orElse(Map.of());
-        }
-        Result best = sampled.containsKey(order)
-                ? iteration.maximizeFromMinimum(
-                        sampled.get(order).point(),
-                        levels.getHessianSource(first),
-                        false,
-                        predictsFailure(first, levels))
-                : iterateFrom(first, iteration, levels, acceptsEstimate);
+        Optional<FilledMinimum> filled = hasHessiansOfSeries && !acceptsEstimate && isLong(series.getRowCount()) && !predictsFailure(first, levels)
+                ? FilledMinimum.of(order, levels, first)
+                : Optional.empty();
+        Map<Order, SampledMaximum> sampled = filled.map(
+                        own -> SampledMaximum.findAll(series, own, comparison.excludeConvexRegion(own, options)))
+                .orElse(Map.of());
+        Result best = filled.map(own -> iteration.maximizeWithSurrogate(
+                        sampled.containsKey(order) ? sampled.get(order).point() : own.point(),
+                        own.summary(),
+                        series.getRowCount()))
+                .orElseGet(() -> iterateFrom(first, iteration, levels, acceptsEstimate));
         Map<Order, Integer> passCounts = new HashMap<>();
         for (Order nested : listCompetingOrders(order, starts, first, best, comparison, sampled)) {
             Maximum maximum = findMaximum(series, nested, FitListener.NONE, factory);

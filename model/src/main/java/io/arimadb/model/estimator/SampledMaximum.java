@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The maximum of an order's likelihood according to the filled summary and a {@link GapSample}.
@@ -24,9 +25,9 @@ import java.util.Optional;
  * @param error bounds the sample's standard error in the difference between this log-likelihood and that of the first order
  */
 record SampledMaximum(double[] point, Quadratic expansion, double gain, double error) {
-    /** Returns the maxima near {@code minima} from one task. They include that of the first order, unless there are none. */
-    static Map<Order, SampledMaximum> findAll(ChunkedSeries series, List<FilledMinimum> minima) {
-        FilledMinimum first = minima.getFirst();
+    /** Returns the maxima near {@code first} and {@code nested} from one task. They include that of {@code first}, unless there are none. */
+    static Map<Order, SampledMaximum> findAll(ChunkedSeries series, FilledMinimum first, List<FilledMinimum> nested) {
+        List<FilledMinimum> minima = Stream.concat(Stream.of(first), nested.stream()).toList();
         Map<Order, SampledMaximum> maxima = new HashMap<>();
         if (!GapSample.supportsOrder(first.order()) || first.order().getCoefficientCount() == 0) {
             return maxima;

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class LikelihoodIteration {
     private static final int MAX_STEP_COUNT = 500;
 
+    /** A start that is 10% off has needed three. Further ones would follow rounding errors. */
+    private static final int MAX_SURROGATE_STEP_COUNT = 4;
+
     /** Rounding errors separate two evaluators' maxima by less than one Newton step can correct. */
     private static final int MAX_CONFIRMING_STEP_COUNT = 3;
 
@@ -62,7 +65,12 @@ public final class LikelihoodIteration {
             Quadratic expansion,
             Precision precision,
             int stepCount,
-            double startValue) {}
+            double startValue) {
+        private Result addStep() {
+            return new Result(
+                    outcome, point, nextPoint, coefficients, sums, expansion, precision, stepCount + 1, startValue);
+        }
+    }
 
     private final Likelihood rows;
     private final ParameterTransform transform;
@@ -122,19 +130,75 @@ public final class LikelihoodIteration {
                 needsCompensation);
     }
 
+    /**
+     * As {@link #maximizeFromMinimum} from a point near the maximum of a likelihood on {@code rowCount} rows. It takes {@link SurrogateSteps} first, and the
+     * optimizer's own rule decides whether they have converged.
+     */
+    public Result maximizeWithSurrogate(double[] start, HessianSource filledSeries, long rowCount) {
+        Quadratic filledStart = filledSeries.findExpansion(transform.toCoefficients(start));
+        if (filledStart == null) {
+            return maximize(start, null, false);
+        }
+        SurrogateSteps steps =
+                new SurrogateSteps(new CountingLikelihood(), transform, filledSeries, rowCount, start, filledStart);
+        Result latest = null;
+        for (int i = 0; i < MAX_SURROGATE_STEP_COUNT; i++) {
+            SurrogateSteps.Evaluation evaluation = steps.evaluatePoint().orElse(null);
+            if (evaluation == null) {
+                break;
+            }
+            latest = testConvergence(steps.getPoint(), evaluation, latest);
+            if (latest.outcome == Outcome.MAXIMUM) {
+                return latest;
+            }
+            if (latest.outcome == Outcome.RIDGE || !steps.takeStep(evaluation)) {
+                break;
+            }
+            latest = latest.addStep();
+        }
+        double[] point = steps.getPoint();
+        Optional<Quadratic> rowExpansion = steps.findRowExpansion();
+        LikelihoodObjective objective = new LikelihoodObjective(
+                new CountingLikelihood(),
+                transform,
+                Precision.DOUBLE,
+                rowExpansion.orElseGet(() -> filledSeries.findExpansion(transform.toCoefficients(point))),
+                rowExpansion.isPresent() ? HessianSource.NONE : filledSeries,
+                false,
+                rowExpansion.isPresent() ? point : null);
+        return raisePrecision(runOptimizer(objective, point, Precision.DOUBLE, MAX_STEP_COUNT, latest));
+    }
+
+    /** Runs the optimizer on a recorded {@code evaluation}. With no step and a known Hessian, it needs no other. */
+    private Result testConvergence(double[] point, SurrogateSteps.Evaluation evaluation, @Nullable Result earlier) {
+        LikelihoodObjective objective = new LikelihoodObjective(
+                (_, _) -> List.of(evaluation.sums()),
+                transform,
+                Precision.DOUBLE,
+                evaluation.expansion(),
+                HessianSource.NONE,
+                false,
+                point);
+        return runOptimizer(objective, point, Precision.DOUBLE, 0, earlier);
+    }
+
     private Result maximize(
             double[] start,
             @Nullable Quadratic approximation,
             HessianSource filledSeries,
             boolean acceptsEstimate,
             boolean needsCompensation) {
-        Result result = iterate(
+        return raisePrecision(iterate(
                 start,
                 approximation,
                 filledSeries,
                 acceptsEstimate,
                 needsCompensation ? maxPrecision : Precision.DOUBLE,
-                null);
+                null));
+    }
+
+    /** Continues in a higher precision, if there is one, unless {@code result} is a maximum. */
+    private Result raisePrecision(Result result) {
         Precision nextPrecision = result.outcome == Outcome.FAILED ? recoveryPrecision : maxPrecision;
         return result.outcome == Outcome.MAXIMUM || result.precision == nextPrecision
                 ? result
