@@ -120,11 +120,17 @@ final class MaximumSearch {
         boolean acceptsEstimate =
                 series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
         NestedComparison comparison = new NestedComparison(order, starts, plan, plans);
-        Optional<FilledMinimum> filled = hasHessiansOfSeries && !acceptsEstimate && isLong(series.getRowCount()) && !predictsFailure(first, levels)
+        Optional<FilledMinimum> filled = hasHessiansOfSeries
+                        && !acceptsEstimate
+                        && isLong(series.getRowCount())
+                        && !predictsFailure(first, levels)
                 ? FilledMinimum.of(order, levels, first)
                 : Optional.empty();
-        Map<Order, SampledMaximum> sampled = filled.map(
-                        own -> SampledMaximum.findAll(series, own, comparison.excludeConvexRegion(own, options)))
+        Map<Order, SampledMaximum> sampled = filled.map(own -> SampledMaximum.findAll(
+                        series,
+                        own,
+                        comparison.excludeConvexRegion(
+                                own, options, (double) series.getFilledRowCount() / series.getRowCount())))
                 .orElse(Map.of());
         Result best = filled.map(own -> iteration.maximizeWithSurrogate(
                         sampled.containsKey(order) ? sampled.get(order).point() : own.point(),

@@ -32,6 +32,9 @@ final class NestedComparison {
     /** A function is assumed to be convex between two points whose Hessians differ by less, relatively. */
     private static final double MAX_CONVEX_HESSIAN_CHANGE = 0.5;
 
+    /** The gaps of load have changed SSE by at most their share of the rows. So the filled series alone usually excludes an order that loses more. */
+    private static final double MAX_SAMPLED_LOSS_PER_FILLED_SHARE = 5;
+
     private final Order order;
     private final StartSeries starts;
     private final Function<Order, Plan> plans;
@@ -57,8 +60,8 @@ final class NestedComparison {
         addMinima(order, plan);
     }
 
-    /** Excludes the nested orders in the convex region around {@code minimum}, and returns the largest ones outside it. */
-    List<FilledMinimum> excludeConvexRegion(FilledMinimum minimum, FitOptions options) {
+    /** Excludes the nested orders in the convex region around {@code minimum}, and returns the largest ones outside it that are worth sampling. */
+    List<FilledMinimum> excludeConvexRegion(FilledMinimum minimum, FitOptions options, double filledShare) {
         ownExpansion = minimum.expansion();
         List<FilledMinimum> outside = new ArrayList<>();
         List<Order> pending = new ArrayList<>(minima.keySet());
@@ -71,7 +74,7 @@ final class NestedComparison {
             if (start.isMinimum() && expansion != null && isConvexUpTo(expansion)) {
                 convexOrders.add(nested);
                 pending.addAll(addMinima(nested, plans.apply(nested)));
-            } else {
+            } else if (start.sumOfSquares() < (1 + MAX_SAMPLED_LOSS_PER_FILLED_SHARE * filledShare) * filledValue) {
                 FilledMinimum.of(nested, starts.createLevels(options.getSpec(nested)), start)
                         .ifPresent(outside::add);
             }

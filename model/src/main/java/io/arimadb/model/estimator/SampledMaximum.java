@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 record SampledMaximum(double[] point, Quadratic expansion, double gain, double error) {
     /** Returns the maxima near {@code first} and {@code nested} from one task. They include that of {@code first}, unless there are none. */
     static Map<Order, SampledMaximum> findAll(ChunkedSeries series, FilledMinimum first, List<FilledMinimum> nested) {
-        List<FilledMinimum> minima = Stream.concat(Stream.of(first), nested.stream()).toList();
+        List<FilledMinimum> minima =
+                Stream.concat(Stream.of(first), nested.stream()).toList();
         Map<Order, SampledMaximum> maxima = new HashMap<>();
         if (!GapSample.supportsOrder(first.order()) || first.order().getCoefficientCount() == 0) {
             return maxima;

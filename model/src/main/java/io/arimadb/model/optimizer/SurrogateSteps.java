@@ -99,7 +99,8 @@ final class SurrogateSteps {
         minimum.ifPresent(next -> {
             point = next.point();
             prediction = next.expansion();
-            hessianError += Math.max(MIN_GAP_SHARE, gapShare) * Surrogate.compareHessians(evaluation.expansion, prediction);
+            hessianError +=
+                    Math.max(MIN_GAP_SHARE, gapShare) * Surrogate.compareHessians(evaluation.expansion, prediction);
         });
         return minimum.isPresent();
     }

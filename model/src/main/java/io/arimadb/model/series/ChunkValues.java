@@ -109,6 +109,16 @@ public final class ChunkValues {
                 keyReader);
     }
 
+    /** Returns the same values, which take the {@linkplain StatisticKey#isSharedByChunks shared} statistics from {@code source}. */
+    public ChunkValues withSharedStatistics(ChunkValues source) {
+        return new ChunkValues(
+                columns,
+                mask,
+                rowCount,
+                (key, computation) -> (key.isSharedByChunks() ? source.statistics : statistics).apply(key, computation),
+                keyReader);
+    }
+
     /** Returns the same values, for which {@code reader} returns the key of each row. Few tasks need them, and only without a mask. */
     public ChunkValues withKeys(Supplier<long[]> reader) {
         return new ChunkValues(columns, mask, rowCount, statistics, reader);

@@ -30,6 +30,7 @@ import java.util.function.UnaryOperator;
 import org.hipparchus.util.MathArrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the fits that a sample steers with those of estimator version 2, which has none. */
@@ -74,18 +75,22 @@ class SampledFitTest {
         assertThat(model.passCount()).isLessThanOrEqualTo(3);
     }
 
-    @Test
-    void nestedOrderIsFittedIfTheSampleHasALargeVariance() {
-        FittedModel model = fitWithSample(SERIES, ORDER, sums -> {
-            int nestedVarianceIndex = 10;
-            return sums.length > nestedVarianceIndex
-                    ? MathArrays.ebeAdd(sums, createUnitVector(sums.length, nestedVarianceIndex, 1e20))
-                    : sums;
+    /** The filled series alone is too uncertain to exclude (1,1,0), whose SSE is a few percent higher. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1e20, 2"})
+    void nestedOrderIsFittedOnlyIfTheSampleHasALargeVariance(double variance, int expectedFitCount) {
+        double[] differences = simulateArma(DIFFERENCES.length, 2, List.of(-0.7), List.of(0.45));
+        ChunkedSeries series = createSeries(removeRuns(integrateValues(differences), 20_000, 1, 1));
+        int nestedVarianceIndex = 10;
+
+        fitWithSample(series, ORDER, sums -> {
+            if (sums.length > nestedVarianceIndex) {
+                sums[nestedVarianceIndex] += variance;
+            }
+            return sums;
         });
 
-        assertSameModel(model, EXPECTED);
-        assertThat(tasks)
-                .anyMatch(task -> task instanceof FilterTask filter && filter.spec().order().equals(Order.of(1, 1, 0)));
+        assertThat(tasks).filteredOn(SampleTask.class::isInstance).hasSize(expectedFitCount);
     }
 
     @Test
@@ -109,12 +114,6 @@ class SampledFitTest {
         ChunkedSeries series = createSeries(readings);
 
         assertSameModel(fitWithSample(series, ORDER, UnaryOperator.identity()), fitWithoutSample(series, ORDER));
-    }
-
-    private static double[] createUnitVector(int length, int index, double factor) {
-        double[] vector = new double[length];
-        vector[index] = factor;
-        return vector;
     }
 
     private static ChunkedSeries createSeries(double[] readings) {

@@ -91,7 +91,7 @@ final class LikelihoodMessages {
                 .setMean(task.design().mean())
                 .setMarginLength(task.design().marginLength())
                 .setRowBudget(task.design().rowBudget())
-                .setSeriesRowCount(task.seriesRowCount());
+                .setSeriesRowCount(task.design().seriesRowCount());
         task.candidates()
                 .forEach(candidate -> message.addCandidatesBuilder()
                         .addAllFactors(OrderMessages.toMessages(candidate.order()))
@@ -105,13 +105,13 @@ final class LikelihoodMessages {
                         message.getDifferenceCount(),
                         message.getMean(),
                         message.getMarginLength(),
-                        message.getRowBudget()),
+                        message.getRowBudget(),
+                        message.getSeriesRowCount()),
                 Lists.transform(
                         message.getCandidatesList(),
                         candidate -> new SampleTask.Candidate(
                                 OrderMessages.toOrder(candidate.getFactorsList()),
-                                ImmutableDoubleArray.copyOf(candidate.getCoefficientsList()))),
-                message.getSeriesRowCount());
+                                ImmutableDoubleArray.copyOf(candidate.getCoefficientsList()))));
     }
 
     static GapSolverTaskMessage toMessage(GapSolverTask task) {

@@ -110,11 +110,10 @@ class TaskMessagesTest {
                 new LagRankTask(differences.differencing(), 49),
                 differences,
                 new SampleTask(
-                        new SampleDesign(1, 0.25, 384, 9000),
+                        new SampleDesign(1, 0.25, 384, 9000, 1L << 33),
                         List.of(
                                 new SampleTask.Candidate(Order.of(0, 1, 1), ImmutableDoubleArray.of(0.1)),
-                                new SampleTask.Candidate(Order.of(0, 1, 0), ImmutableDoubleArray.of())),
-                        1L << 33),
+                                new SampleTask.Candidate(Order.of(0, 1, 0), ImmutableDoubleArray.of()))),
                 new DifferenceTask(differences, 0.1, new SummaryTask(Differencing.NONE, 1024, 0.2, null)),
                 new SegmentTask(
                         new LikelihoodSpec(Order.of(1, 1, 1), true),

@@ -44,9 +44,9 @@ public final class GapSample {
         int rowBudget = (int) (series.getRowCount() / series.getChunkCount() / ROWS_PER_SAMPLED_ROW);
         return Arrays.stream(MARGIN_LENGTHS)
                 .filter(length -> length * (1 - radius) >= MIN_MARGIN)
-                .mapToObj(length -> new SampleDesign(differenceCount, mean, length, rowBudget))
+                .mapToObj(length -> new SampleDesign(differenceCount, mean, length, rowBudget, series.getRowCount()))
                 .findFirst()
-                .map(design -> new SampleTask(design, candidates, series.getRowCount()))
+                .map(design -> new SampleTask(design, candidates))
                 .map(task ->
                         task.unpackCorrections(series.runTask(task, List.of()).sums()));
     }

@@ -17,15 +17,22 @@ import java.util.Optional;
  * @param gapWeight see {@link GapDraw#getGapWeight}
  */
 record SampleRows(ChunkValues masked, double[] differences, double gapWeight) {
+    /** The samples of all chunks then have few distinct lengths, and share the sparse solver's constants for those. */
+    private static final int ROW_COUNT_UNIT = 512;
+
+    static int getMaxRowCount(SampleDesign design) {
+        return padRowCount(GapDraw.getMaxRowCount(design));
+    }
+
     /** Returns empty if {@code chunk} has no gap. */
     static Optional<SampleRows> read(ChunkValues chunk, SampleDesign design) {
         GapDraw draw = GapDraw.of(chunk, design);
-        int rowCount = draw.groups().stream()
-                .mapToInt(group -> group.countRows(design.marginLength()))
-                .sum();
-        if (rowCount == 0) {
+        if (draw.groups().isEmpty()) {
             return Optional.empty();
         }
+        int rowCount = padRowCount(draw.groups().stream()
+                .mapToInt(group -> group.countRows(design.marginLength()))
+                .sum());
         double[] values = new double[rowCount];
         byte[] mask = new byte[rowCount];
         int index = 0;
@@ -40,9 +47,15 @@ record SampleRows(ChunkValues masked, double[] differences, double gapWeight) {
             }
         }
         return Optional.of(new SampleRows(
-                ChunkValues.copyToHeap(SeriesRows.of(values, mask)).withMaskStatistics(),
+                ChunkValues.copyToHeap(SeriesRows.of(values, mask))
+                        .withMaskStatistics()
+                        .withSharedStatistics(chunk),
                 differences,
                 draw.getGapWeight()));
+    }
+
+    private static int padRowCount(int rowCount) {
+        return Math.ceilDiv(rowCount, ROW_COUNT_UNIT) * ROW_COUNT_UNIT;
     }
 
     /** Writes the difference and the code of each row of {@code chunk} at its index plus {@code offset}. */

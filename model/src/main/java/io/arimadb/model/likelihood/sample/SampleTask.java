@@ -5,10 +5,6 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
-import io.arimadb.model.iteration.Evaluation;
-import io.arimadb.model.iteration.SequentialObjective;
-import io.arimadb.model.kernel.DerivativeOrder;
-import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.StandaloneChunk;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
@@ -16,17 +12,19 @@ import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.hipparchus.util.MathArrays;
 
 /** Evaluates the {@link SampleRows} of a chunk with and without their mask. The sums are a {@link GapCorrection} for each candidate. */
-public record SampleTask(SampleDesign design, List<Candidate> candidates, long seriesRowCount) implements ChunkTask {
-    /** The rows exist as values, as differences, as a chunk and as one group's copy. */
-    private static final int COPY_COUNT = 4;
+public record SampleTask(SampleDesign design, List<Candidate> candidates) implements ChunkTask {
+    /** The rows exist as values, as differences, as a chunk, as residuals and as their adjoints. */
+    private static final int COPY_COUNT = 5;
 
     /**
      * One model.
@@ -66,7 +64,7 @@ public record SampleTask(SampleDesign design, List<Candidate> candidates, long s
 
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
-        int sampleRowCount = GapDraw.getMaxRowCount(design);
+        int sampleRowCount = SampleRows.getMaxRowCount(design);
         long evaluationBytes = candidates.stream()
                 .mapToLong(candidate -> StandaloneChunk.estimateBytes(candidate.order, sampleRowCount))
                 .reduce(0, Math::max);
@@ -83,7 +81,7 @@ public record SampleTask(SampleDesign design, List<Candidate> candidates, long s
         return executeBatch(chunk, List.of(input)).getFirst();
     }
 
-    /** Tasks with one design share the rows. */
+    /** Tasks with one design share the rows, and evaluate equal candidates once: an order of a search is often nested in another. */
     @Override
     public List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
         List<SampleTask> tasks = Lists.transform(inputs, input -> (SampleTask) input.task());
@@ -91,11 +89,16 @@ public record SampleTask(SampleDesign design, List<Candidate> candidates, long s
         for (SampleDesign shared :
                 tasks.stream().map(SampleTask::design).distinct().toList()) {
             Optional<SampleRows> rows = SampleRows.read(chunk, shared);
+            Map<Candidate, GapCorrection> corrections = new HashMap<>();
+            Function<Candidate, GapCorrection> evaluator =
+                    candidate -> rows.flatMap(found -> computeCorrection(found, candidate, shared))
+                            .orElseGet(() -> GapCorrection.createZero(candidate.coefficients.length()));
             for (int index = 0; index < results.length; index++) {
                 SampleTask task = tasks.get(index);
                 if (task.design.equals(shared)) {
-                    double[] sums = rows.map(task::computeSums).orElseGet(() -> new double[task.getSumCount()]);
-                    results[index] = new TaskResult(sums, List.of(new double[0]));
+                    results[index] = packCorrections(task.candidates.stream()
+                            .map(candidate -> corrections.computeIfAbsent(candidate, evaluator))
+                            .toList());
                 }
             }
         }
@@ -117,32 +120,25 @@ public record SampleTask(SampleDesign design, List<Candidate> candidates, long s
         return candidates.stream().mapToInt(Candidate::getSumCount).sum();
     }
 
-    private double[] computeSums(SampleRows rows) {
-        List<GapCorrection> corrections = candidates.stream()
-                .map(candidate -> computeCorrection(rows, candidate))
-                .toList();
-        return Doubles.concat(corrections.stream()
+    private static TaskResult packCorrections(List<GapCorrection> corrections) {
+        double[] sums = Doubles.concat(corrections.stream()
                 .map(correction -> correction.pack(corrections.getFirst()))
                 .toArray(double[][]::new));
+        return new TaskResult(sums, List.of(new double[0]));
     }
 
-    private GapCorrection computeCorrection(SampleRows rows, Candidate candidate) {
+    /** Returns empty if doubles are too inaccurate. */
+    private static Optional<GapCorrection> computeCorrection(
+            SampleRows rows, Candidate candidate, SampleDesign design) {
         double[] coefficients = candidate.coefficients.toArray();
-        Optional<LikelihoodSums> found =
-                StandaloneChunk.evaluate(rows.masked(), candidate.order, coefficients, seriesRowCount);
-        if (found.isEmpty()) {
-            return GapCorrection.createZero(coefficients.length);
-        }
-        LikelihoodSums masked = found.get();
-        Evaluation filled = new SequentialObjective(
-                        MemorySegment.ofArray(rows.differences()), candidate.order.removeDifferences())
-                .evaluate(coefficients, DerivativeOrder.GRADIENT);
-        return new GapCorrection(
-                masked.sse().hi() - filled.sse(),
-                rows.gapWeight() * masked.logDeterminant().hi(),
-                MathArrays.ebeSubtract(DoubleDoubles.getHighParts(masked.sseGradient()), filled.gradient()),
-                MathArrays.scale(rows.gapWeight(), DoubleDoubles.getHighParts(masked.logDeterminantGradient())),
-                0,
-                0);
+        FilledSums filled = FilledSums.compute(rows.differences(), candidate.order.getArLag(), coefficients);
+        return StandaloneChunk.evaluate(rows.masked(), candidate.order, coefficients, design.seriesRowCount())
+                .map(masked -> new GapCorrection(
+                        masked.sse().hi() - filled.sse(),
+                        rows.gapWeight() * masked.logDeterminant().hi(),
+                        MathArrays.ebeSubtract(DoubleDoubles.getHighParts(masked.sseGradient()), filled.gradient()),
+                        MathArrays.scale(rows.gapWeight(), DoubleDoubles.getHighParts(masked.logDeterminantGradient())),
+                        0,
+                        0));
     }
 }

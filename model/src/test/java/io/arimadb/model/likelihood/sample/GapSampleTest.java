@@ -105,9 +105,8 @@ class GapSampleTest {
 
     private static SampleTask createTask(Order order, int rowBudget) {
         return new SampleTask(
-                new SampleDesign(order.getDifferencingLag(), 0, 96, rowBudget),
-                List.of(new Candidate(order, ImmutableDoubleArray.copyOf(COEFFICIENTS))),
-                DIFFERENCES.length);
+                new SampleDesign(order.getDifferencingLag(), 0, 96, rowBudget, DIFFERENCES.length),
+                List.of(new Candidate(order, ImmutableDoubleArray.copyOf(COEFFICIENTS))));
     }
 
     private static GapCorrection estimateCorrection(SeriesRows rows, Order order, int chunkCount, int rowBudget) {
