@@ -63,10 +63,7 @@ final class ChunkBalancer {
         }
         List<Series> activeSeries = listActiveSeries(workers, nanos);
         boolean isIdle = lastUseNanosBySeries.values().stream().allMatch(useNanos -> nanos - useNanos >= QUIET_NANOS);
-        SeriesRoles roles = new SeriesRoles(
-                workers,
-                limitCapacities(workers, activeSeries),
-                cluster.catalog().getLocalState().getReplicationFactor());
+        SeriesRoles roles = new SeriesRoles(workers, limitCapacities(workers, activeSeries));
         for (Series series : activeSeries) {
             // A second copy would cost a call to every source, and leave its worker once the block has replicas.
             if (sortedRanges.isSorting(series.table, cluster)) {

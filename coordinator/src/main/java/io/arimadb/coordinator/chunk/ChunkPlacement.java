@@ -185,6 +185,14 @@ final class ChunkPlacement {
         }
     }
 
+    /** Returns whether each chunk has a holder that matches {@code filter}. */
+    boolean areAllHeld(List<Chunk> chunks, WorkerSet workers, Predicate<Integer> filter) {
+        synchronized (registry) {
+            return chunks.stream()
+                    .allMatch(chunk -> chunk.getHolders(workers).stream().anyMatch(filter));
+        }
+    }
+
     /** Returns the indexes of the chunks whose primary worker differs from that of their predecessor. */
     List<Integer> listRunStarts(List<Chunk> chunks) {
         List<Integer> indexes = new ArrayList<>();

@@ -162,6 +162,7 @@ final class ScheduledChunkJob implements Job {
         private @Nullable RelayGroup relayGroup;
         private final ContentionProbe probe;
         private boolean isStraggler;
+        private boolean isHedgedEarly;
         private boolean hasNewEviction;
         private long startNanos;
         /** Only a pass takes a time that depends on the rows and on the worker's speed. */
@@ -251,7 +252,8 @@ final class ScheduledChunkJob implements Job {
                         doneIndexes.stream()
                                 .mapToLong(index -> chunks.get(index).storedRowCount)
                                 .sum(),
-                        elapsedNanos);
+                        elapsedNanos,
+                        Math.clamp(assignment.worker().coreCount(), 1, Math.max(1, doneIndexes.size())));
                 if (doneIndexes.size() == assignment.indexes().size()) {
                     sharing.offerHelp(getWorkerId());
                 }
@@ -291,11 +293,40 @@ final class ScheduledChunkJob implements Job {
             loads.recordStraggler(
                     getWorkerId(), cluster.getScheduler().getClock().getNanos());
             // The attempt may never end, and has taken at least this long.
-            addSpeedSample(work, cluster.getScheduler().getClock().getNanos() - startNanos);
+            if (!isHedgedEarly) {
+                addSpeedSample(work, cluster.getScheduler().getClock().getNanos() - startNanos);
+            }
         }
 
         @Override
+        public boolean isHedgeSpeculative() {
+            return isHedgedEarly && !sharing.isUnresponsive(getWorkerId());
+        }
+
+        /** An overdue attempt whose chunks idle workers hold is hedged early, since that delays no other work. */
+        @Override
         public long getHedgeDelayNanos(long elapsedNanos) {
+            long delayNanos = getStragglerDelayNanos(elapsedNanos);
+            if (elapsedNanos >= delayNanos
+                    || preemptiblePassId == null
+                    || work.includesBuild()
+                    || loads.runsOtherJob(getWorkerId(), job)) {
+                isHedgedEarly = false;
+                return delayNanos;
+            }
+            List<Chunk> ownChunks = Lists.transform(assignment.indexes(), chunks::get);
+            long replyNanos = sharing.getReplyDelayNanos(
+                    getWorkerId(), startNanos, work.rowsPerCore(), ownChunks.getFirst().storedRowCount);
+            if (elapsedNanos < replyNanos) {
+                return Math.min(delayNanos, replyNanos);
+            }
+            WorkerSet workers = cluster.getWorkersExcept(state.getAvoidedWorkerIds());
+            isHedgedEarly = placement.areAllHeld(
+                    ownChunks, workers, id -> id != getWorkerId() && workers.isPreferred(id) && sharing.isIdle(id));
+            return isHedgedEarly ? replyNanos : delayNanos;
+        }
+
+        private long getStragglerDelayNanos(long elapsedNanos) {
             if (!cluster.membership().isLive(getWorkerId())) {
                 return 0;
             }

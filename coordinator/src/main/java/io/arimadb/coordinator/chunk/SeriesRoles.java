@@ -1,31 +1,35 @@
 package io.arimadb.coordinator.chunk;
 
-import com.google.common.base.Suppliers;
-import io.arimadb.coordinator.membership.WorkerStatus;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.Supplier;
 
 /**
  * Chooses the primary and standby workers of one series' chunks. The caller holds the registry's lock.
  *
  * @param capacities the relative speed of each available worker
  */
-record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replicationFactor) {
+record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities) {
     /** A chunk that moves loses its cached summaries, and measured speeds are noisy. */
     private static final double MIN_SPEEDUP = 1.1;
 
     private static final int MIN_SAVED_ROW_COUNT = 1 << 18;
 
-    /** How many workers share the second copies of a worker's chunks that have no other replica. */
+    /**
+     * How many workers share the second copies of a worker's chunks. They are chosen regardless of replicas, since a slow replica group
+     * could otherwise hand no work to another (journal/search-rounds.md).
+     */
     private static final int PEER_COUNT = 4;
 
     /** {@code chunks} are in key order. */
@@ -40,7 +44,8 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
                             .computeIfAbsent(id, _ -> new ArrayList<>())
                             .add(chunk));
         }
-        chunksByWorker.forEach(this::assignStandbys);
+        List<Integer> ring = listRing();
+        chunksByWorker.forEach((workerId, ownChunks) -> assignStandbys(workerId, ownChunks, listPeers(workerId, ring)));
     }
 
     /** Skips the chunks without an available replica. */
@@ -72,37 +77,24 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
     }
 
     /** Splits the chunks that {@code workerId} processes between the others, as its failure would. */
-    private void assignStandbys(int workerId, List<Chunk> chunks) {
-        List<Chunk> covered = new ArrayList<>();
-        List<List<Integer>> candidates = new ArrayList<>();
-        // These visit all workers, and the chunks of a clustered table need neither.
-        Supplier<List<Integer>> peerIds = Suppliers.memoize(() -> listPeers(workerId));
-        Supplier<Set<Integer>> otherWorkerIds = Suppliers.memoize(() -> Set.copyOf(selectOtherWorkers(
-                workerId,
-                workers.getLiveWorkers().stream().map(WorkerStatus::id).toList())));
-        Map<List<Integer>, List<Integer>> otherIdsByReplicas = new HashMap<>();
-        for (Chunk chunk : chunks) {
-            boolean usesPeers = chunk.replicaIds.isEmpty() || replicationFactor == 1;
-            List<Integer> otherIds = usesPeers
-                    ? peerIds.get()
-                    : otherIdsByReplicas.computeIfAbsent(
-                            chunk.replicaIds, ids -> selectOtherWorkers(workerId, listReplicas(ids)));
-            Integer currentId = chunk.standbyWorkerId;
-            if (currentId != null
-                    && currentId != workerId
-                    && (usesPeers ? otherWorkerIds.get().contains(currentId) : otherIds.contains(currentId))) {
-                otherIds = List.of(currentId);
-            }
-            if (otherIds.isEmpty()) {
-                chunk.standbyWorkerId = null;
-            } else {
-                covered.add(chunk);
-                candidates.add(otherIds);
-            }
+    private void assignStandbys(int workerId, List<Chunk> chunks, List<Integer> peerIds) {
+        if (peerIds.isEmpty()) {
+            chunks.forEach(chunk -> chunk.standbyWorkerId = null);
+            return;
         }
-        int[] standbyIds = RunSplitter.assignWorkers(covered, candidates, capacities);
+        boolean hasOtherZone = !sharesZone(workerId, peerIds.getFirst());
+        List<List<Integer>> candidates = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            Integer currentId = chunk.standbyWorkerId;
+            boolean keepsStandby = currentId != null
+                    && currentId != workerId
+                    && workers.isAvailable(currentId)
+                    && !(hasOtherZone && sharesZone(workerId, currentId));
+            candidates.add(keepsStandby ? List.of(currentId) : peerIds);
+        }
+        int[] standbyIds = RunSplitter.assignWorkers(chunks, candidates, capacities);
         for (int i = 0; i < standbyIds.length; i++) {
-            covered.get(i).standbyWorkerId = standbyIds[i];
+            chunks.get(i).standbyWorkerId = standbyIds[i];
         }
     }
 
@@ -116,23 +108,40 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
         return workerIds;
     }
 
-    private List<Integer> listPeers(int workerId) {
-        List<Integer> targetIds = new ArrayList<>(workers.getPlacementTargets());
-        Collections.rotate(targetIds, -targetIds.indexOf(workerId) - 1);
-        return selectOtherWorkers(workerId, targetIds).stream()
-                .limit(PEER_COUNT)
+    /** Returns the workers that receive new chunks, with those of each zone evenly spaced. */
+    private List<Integer> listRing() {
+        Map<Integer, Double> positionsByWorker = new LinkedHashMap<>();
+        Map<String, List<Integer>> idsByZone = workers.getPlacementTargets().stream()
+                .filter(workers::isAvailable)
+                .collect(groupingBy(id -> workers.getStatus(id).zone(), TreeMap::new, toList()));
+        for (List<Integer> workerIds : idsByZone.values()) {
+            for (int index = 0; index < workerIds.size(); index++) {
+                positionsByWorker.put(workerIds.get(index), (index + 0.5) / workerIds.size());
+            }
+        }
+        return positionsByWorker.keySet().stream()
+                .sorted(Comparator.comparing(positionsByWorker::get))
                 .toList();
     }
 
-    /** Returns the available candidates in other zones than {@code workerId}, or if there are none, those in its own. */
-    private List<Integer> selectOtherWorkers(int workerId, List<Integer> candidateIds) {
-        String zone = workers.getStatus(workerId).zone();
-        List<Integer> otherIds = candidateIds.stream()
-                .filter(id -> id != workerId && workers.isAvailable(id))
-                .toList();
-        List<Integer> otherZoneIds = otherIds.stream()
-                .filter(id -> !workers.getStatus(id).zone().equals(zone))
-                .toList();
-        return otherZoneIds.isEmpty() ? otherIds : otherZoneIds;
+    /** Returns the successors of {@code workerId} in {@code ring} that are in other zones, or if there are none, those in its own. */
+    private List<Integer> listPeers(int workerId, List<Integer> ring) {
+        int ownIndex = ring.indexOf(workerId);
+        List<Integer> ownZoneIds = new ArrayList<>();
+        List<Integer> otherZoneIds = new ArrayList<>();
+        for (int offset = 1; offset <= ring.size() && otherZoneIds.size() < PEER_COUNT; offset++) {
+            int id = ring.get((ownIndex + offset) % ring.size());
+            List<Integer> peerIds = sharesZone(workerId, id) ? ownZoneIds : otherZoneIds;
+            if (id != workerId && peerIds.size() < PEER_COUNT) {
+                peerIds.add(id);
+            }
+        }
+        return otherZoneIds.isEmpty() ? ownZoneIds : otherZoneIds;
+    }
+
+    private boolean sharesZone(int workerId, int otherId) {
+        return workers.getStatus(workerId)
+                .zone()
+                .equals(workers.getStatus(otherId).zone());
     }
 }

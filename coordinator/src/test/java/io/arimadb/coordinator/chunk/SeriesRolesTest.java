@@ -14,6 +14,7 @@ import io.arimadb.storage.KeyRange;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,7 +33,27 @@ class SeriesRolesTest {
         List<Chunk> chunks = IntStream.range(0, 24)
                 .mapToObj(index -> createChunk(index, isClustered ? List.of(1, 2, 7) : List.of()))
                 .toList();
-        WorkerSet workers = new WorkerSet(
+
+        new SeriesRoles(createWorkerSet(), _ -> 1).assignRoles(chunks);
+
+        assertThat(chunks).allMatch(chunk -> !getZone(chunk.standbyWorkerId).equals(getZone(chunk.primaryWorkerId)));
+    }
+
+    @Test
+    void standbysOfOneZoneAreSpreadOverAllWorkersOfTheOther() {
+        List<Chunk> chunks = IntStream.range(0, 24)
+                .mapToObj(index -> createChunk(index, List.of(7 + index / 12)))
+                .toList();
+        chunks.forEach(chunk -> chunk.standbyWorkerId = null);
+
+        new SeriesRoles(createWorkerSet(), _ -> 1).assignRoles(chunks);
+
+        assertThat(chunks.stream().map(chunk -> chunk.standbyWorkerId).distinct())
+                .containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
+    }
+
+    private WorkerSet createWorkerSet() {
+        return new WorkerSet(
                 Reflection.newProxy(
                         Membership.class,
                         (_, method, arguments) -> method.getName().equals("getWorkers")
@@ -42,10 +63,6 @@ class SeriesRolesTest {
                                         .findFirst()),
                 new WorkerDirectory(new RpcChannels(null)).getScheduler().getHealth(),
                 Set.of());
-
-        new SeriesRoles(workers, _ -> 1, 3).assignRoles(chunks);
-
-        assertThat(chunks).allMatch(chunk -> !getZone(chunk.standbyWorkerId).equals(getZone(chunk.primaryWorkerId)));
     }
 
     /** The chunk starts with a standby in its primary's zone, as after a change of zones. */

@@ -108,6 +108,16 @@ class BalanceScenarioTest {
     }
 
     @Test
+    void workerThatIgnoresItsPreemptionIsHedgedOnceItsHelpersAreIdle() {
+        loadTable();
+        cluster.workers.forEach(worker -> worker.passNanosPerChunk = 10 * PASS_NANOS_PER_CHUNK);
+        double normalSeconds = measureSearches(4);
+
+        // An ordinary hedge would wait for half of a pass more.
+        assertThat(runSearchAfter(SimulatedWorker::stall)).isLessThan(1.3 * normalSeconds);
+    }
+
+    @Test
     void partOfASummaryIsRepeatedWhereItWasCachedAfterChunksHaveMoved() {
         loadTable();
         Map<Integer, Integer> earlierWorkerIds = runSummary(_ -> true);

@@ -47,7 +47,7 @@ final class ChunkProcessor {
     private final ChunkStore store;
     private final BudgetedCache statistics;
     private final FairExecutor executor;
-    private final Preemptions preemptions;
+    private final Preemptions.Progress progress;
     private final BlockWriter blockWriter;
     private final ProcessChunksRequest request;
     private final List<ChunkTask> tasks;
@@ -57,13 +57,13 @@ final class ChunkProcessor {
             ChunkStore store,
             BudgetedCache statistics,
             FairExecutor executor,
-            Preemptions preemptions,
+            Preemptions.Progress progress,
             BlockWriter blockWriter,
             ProcessChunksRequest request) {
         this.store = store;
         this.statistics = statistics;
         this.executor = executor;
-        this.preemptions = preemptions;
+        this.progress = progress;
         this.blockWriter = blockWriter;
         this.request = request;
         this.tasks = request.getTasksList().stream().map(TaskMessages::toTask).toList();
@@ -104,10 +104,10 @@ final class ChunkProcessor {
         } else if (request.getPartialSumsCount() > 0) {
             storePartialSums(collector, concurrency);
         } else if (request.getIsPreemptible()) {
-            try (Preemptions.Progress progress =
-                    preemptions.startRequest(request.getPassId(), request.getItemsCount())) {
-                processChains(collector, concurrency, chain -> progress.runChunk(() -> runChain(chain, collector)));
-            }
+            processChains(
+                    collector,
+                    concurrency,
+                    chain -> runUnlessPreempted(chain.getFirst()).ifPresent(collector::addNode));
         } else {
             processChains(collector, concurrency, chain -> runChain(chain, collector));
         }
@@ -208,6 +208,15 @@ final class ChunkProcessor {
             chains.getLast().add(position);
         }
         return chains;
+    }
+
+    /** A chunk that waits in the executor's queue has not begun, so a preemption still leaves it out. */
+    private Optional<MergeNode> runUnlessPreempted(int position) {
+        return progress.isStopped()
+                ? Optional.empty()
+                : executor.call(
+                        request.getQueueKey(),
+                        () -> progress.callChunk(() -> runTasks(position, new ChunkChain(), (_, node) -> node)));
     }
 
     /** Stops at a missing chunk. The last chunk that ran returns its state, from which another request continues. */

@@ -205,13 +205,17 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     @Override
     public void processChunks(ProcessChunksRequest request, StreamObserver<ProcessChunksResponse> observer) {
         // The reservation lasts until the response is serialized.
-        try (MemoryBudget.Reservation reservation = budget.openStepReservation(request.getQueueKey(), "a pass")) {
+        try (MemoryBudget.Reservation reservation = budget.openStepReservation(request.getQueueKey(), "a pass");
+                Preemptions.Progress progress =
+                        preemptions.startRequest(request.getPassId(), request.getItemsCount())) {
             RpcCalls.respondInterruptibly(
                     observer,
                     () -> partialSums
                             .findResponse(request)
                             .orElseGet(() -> new WindowedRequest(
-                                            this::createProcessor, reservation, budget.getMaxShareBytes() / 2)
+                                            window -> createProcessor(window, progress),
+                                            reservation,
+                                            budget.getMaxShareBytes() / 2)
                                     .processWindows(loader, request)));
         }
     }
@@ -283,8 +287,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         };
     }
 
-    private Optional<ChunkProcessor> createProcessor(ProcessChunksRequest request) {
+    private Optional<ChunkProcessor> createProcessor(ProcessChunksRequest request, Preemptions.Progress progress) {
         return PeerHistories.addHistories(peers, statistics, request)
-                .map(completed -> new ChunkProcessor(store, statistics, executor, preemptions, blockWriter, completed));
+                .map(completed -> new ChunkProcessor(store, statistics, executor, progress, blockWriter, completed));
     }
 }

@@ -192,8 +192,9 @@ public final class GapWarmUp implements AutoCloseable {
         }
         ProcessChunksRequest parsed = RpcCalls.call(() -> ProcessChunksRequest.parseFrom(request.toByteString()));
         BlockWriter blockWriter = new BlockWriter(new WorkerDirectory(channels));
-        try (MemoryBudget.Reservation reservation = budget.openStepReservation(USER, "a pass")) {
-            return new ChunkProcessor(store, statistics, executor, preemptions, blockWriter, parsed)
+        try (MemoryBudget.Reservation reservation = budget.openStepReservation(USER, "a pass");
+                Preemptions.Progress progress = preemptions.startRequest(parsed.getPassId(), parsed.getItemsCount())) {
+            return new ChunkProcessor(store, statistics, executor, progress, blockWriter, parsed)
                     .process(reservation, budget.getMaxShareBytes() / 2);
         }
     }

@@ -3,9 +3,11 @@ package io.arimadb.worker.chunk;
 import io.arimadb.rpc.proto.PassId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -38,14 +40,20 @@ final class Preemptions {
             this.chunkCount = chunkCount;
         }
 
-        /** Runs one chunk's {@code action}, unless the request has stopped. At least one chunk always runs. */
-        void runChunk(Runnable action) {
-            if (tryStartChunk()) {
-                action.run();
-                synchronized (this) {
-                    finishedCount++;
-                }
+        /** Returns the result of one chunk's {@code action}, or empty if the request has stopped. At least one chunk always runs. */
+        <T> Optional<T> callChunk(Supplier<Optional<T>> action) {
+            if (!tryStartChunk()) {
+                return Optional.empty();
             }
+            Optional<T> result = action.get();
+            synchronized (this) {
+                finishedCount++;
+            }
+            return result;
+        }
+
+        synchronized boolean isStopped() {
+            return isStopped;
         }
 
         private synchronized boolean tryStartChunk() {
@@ -67,6 +75,7 @@ final class Preemptions {
         }
     }
 
+    /** Must precede the reads of the request's histories, during which a preemption would otherwise be lost. */
     Progress startRequest(PassId passId, int chunkCount) {
         Progress progress = new Progress(passId, chunkCount);
         runningRequests.add(progress);

@@ -94,7 +94,13 @@ class ChunkLoaderTest {
 
             ProcessChunksResponse response = new WindowedRequest(
                             window -> Optional.of(new ChunkProcessor(
-                                    store, statistics, executor, new Preemptions(System::nanoTime), writer, window)),
+                                    store,
+                                    statistics,
+                                    executor,
+                                    new Preemptions(System::nanoTime)
+                                            .startRequest(window.getPassId(), window.getItemsCount()),
+                                    writer,
+                                    window)),
                             reservation,
                             1 << 20)
                     .processWindows(loader, request.build());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.rpc.proto.PassId;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -46,9 +47,9 @@ class PreemptionsTest {
                 if (index == preemptionIndex) {
                     preemptions.preemptRequests(preemptedId);
                 }
-                progress.runChunk(() -> {
+                var _ = progress.callChunk(() -> {
                     nanos.addAndGet(10_000_000);
-                    runCount.incrementAndGet();
+                    return Optional.of(runCount.incrementAndGet());
                 });
             }
         }
