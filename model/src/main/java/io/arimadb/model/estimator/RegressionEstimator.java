@@ -60,6 +60,7 @@ import java.util.stream.DoubleStream;
  *       Where the summary is exact at its maximum, the second form confirms that instead.
  *   <li>The summary: the conditional sum of squares of a complete series, whose filter forgets a row within a summary. It takes 1 pass.
  *   <li>The rows: each point takes a pass that filters every term, and those of the errors' likelihood. Their sums of squares must agree to 1e-8.
+ *       After a corrected summary, the points of the Hessian take only a gradient pass each.
  * </ol>
  *
  * <p>An instance serves the orders of one search on one series. Thread-safe.
@@ -176,8 +177,13 @@ final class RegressionEstimator {
                 options,
                 listener);
         listener.onPhase(FitPhase.ITERATING);
+        boolean isCorrected =
+                endsOnRows && corrected.map(CorrectedSearch.End::profile).isPresent();
+        if (isCorrected && !isSequential) {
+            requireNonNull(profile.get()).enableGradientPasses(options);
+        }
         // A corrected summary gives only a start: its products, and so its Hessian, can be far from those of the rows.
-        Result end = endsOnRows && corrected.map(CorrectedSearch.End::profile).isPresent()
+        Result end = isCorrected
                 ? iteration.maximize(maximum.end().point(), maximum.end().expansion(), false)
                 : iteration.confirm(maximum.end());
         if (endsOnRows && end.outcome() != Outcome.FAILED) {

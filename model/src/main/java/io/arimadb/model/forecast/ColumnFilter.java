@@ -8,6 +8,8 @@ import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.Range;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.RowMask;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,6 +92,34 @@ public final class ColumnFilter {
     /** Returns whether the gains stay constant until the next row without a reading. */
     public boolean hasConstantGains() {
         return gains != null && gains.isStateKnown();
+    }
+
+    /** As {@link #consumeReading} for many readings of one {@code column}, which it alone moves past. Returns their errors. Requires {@link #hasConstantGains}. */
+    public Range consumeColumn(int column, Range readings) {
+        int count = readings.length();
+        double[] outputs = new double[count + states.length];
+        System.arraycopy(readings.array(), readings.first(), outputs, 0, count);
+        new Range(outputs, 0, count).subtractConstant(intercepts[column]);
+        for (int i = 0; i < states.length; i++) {
+            outputs[i] -= getState(i)[column];
+        }
+        SparsePolynomial values = equation.valuePolynomial();
+        for (int lag : values.positiveLags()) {
+            VectorLoops.addMultiple(
+                    outputs, lag, values.coefficients()[lag], readings.array(), readings.first(), count);
+        }
+        int[] lags = equation.residualPolynomial().positiveLags();
+        double[] weights = equation.residualPolynomial().coefficients();
+        for (int row = 0; row < count && lags.length > 0; row++) {
+            double error = outputs[row];
+            for (int lag : lags) {
+                outputs[row + lag] -= weights[lag] * error;
+            }
+        }
+        for (int i = 0; i < states.length; i++) {
+            getState(i)[column] = -outputs[count + i];
+        }
+        return new Range(outputs, 0, count);
     }
 
     /** Returns a filter that continues the columns at {@code indexes}, for readings only. Requires {@link #hasConstantGains}. */

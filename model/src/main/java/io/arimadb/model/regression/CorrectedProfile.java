@@ -17,7 +17,6 @@ import io.arimadb.model.regression.SummaryProfile.Point;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
@@ -123,41 +122,18 @@ public final class CorrectedProfile implements LikelihoodIteration.ReportingLike
 
     private Optional<Solution> correctOffset(Point point) {
         double[] changes = MathArrays.ebeAdd(point.matrix().solveCoefficients(), offset);
-        return runPass(point.armaCoefficients(), addPilot(changes)).map(rows -> {
-            double[] step = point.matrix().solveSystem(rows.rightSide());
-            offset = MathArrays.ebeAdd(offset, step);
-            double[] corrected = MathArrays.ebeAdd(changes, step);
-            double decrease = MathArrays.linearCombination(step, rows.rightSide());
-            double[] gradientChange = MathArrays.ebeSubtract(
-                    point.form().computeGradient(corrected), point.form().computeGradient(changes));
-            LikelihoodSums sums = rows.likelihood()
-                    .add(new LikelihoodSums(
-                            DD.of(-decrease),
-                            DD.ZERO,
-                            0,
-                            DoubleDoubles.fromDoubles(gradientChange),
-                            DoubleDoubles.createZeros(gradientChange.length),
-                            0));
-            return new Solution(point, corrected, sums, Math.sqrt(decrease / sums.getResidualVariance()));
-        });
-    }
-
-    private Optional<GradientPasses.Sums> runPass(double[] armaCoefficients, double[] coefficients) {
-        RegressionSeries series = problem.reference();
-        if (!options.isSumOfSquares(series.rows().getFilledRowCount())) {
-            return passes.computeLikelihood(armaCoefficients, coefficients, options, listener);
-        }
-        AdjointFilter filter = new AdjointFilter(order, armaCoefficients);
-        for (int lagCount : CrossSummary.LEVELS) {
-            OptionalInt length = filter.findResponseLength(lagCount);
-            if (length.isPresent() && series.canSendHistory(lagCount + order.getDifferencingLag())) {
-                GradientPasses.Sums sums =
-                        passes.computeSquares(armaCoefficients, coefficients, length.getAsInt(), lagCount);
-                listener.onPass(sums.likelihood().sse().hi(), 0);
-                return Optional.of(sums);
-            }
-        }
-        return Optional.empty();
+        return passes.computeSums(point.armaCoefficients(), addPilot(changes), options, listener)
+                .map(rows -> {
+                    double[] step = point.matrix().solveSystem(rows.rightSide());
+                    offset = MathArrays.ebeAdd(offset, step);
+                    double[] corrected = MathArrays.ebeAdd(changes, step);
+                    double decrease = MathArrays.linearCombination(step, rows.rightSide());
+                    double[] gradientChange = MathArrays.ebeSubtract(
+                            point.form().computeGradient(corrected),
+                            point.form().computeGradient(changes));
+                    LikelihoodSums sums = rows.addToSse(-decrease, gradientChange);
+                    return new Solution(point, corrected, sums, Math.sqrt(decrease / sums.getResidualVariance()));
+                });
     }
 
     /** Returns the length of the Newton step in the ARIMA coefficients, in standard errors. */

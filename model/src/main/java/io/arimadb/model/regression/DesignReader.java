@@ -17,11 +17,6 @@ final class DesignReader {
     private final int cycleLength;
     private int tableRow = -1;
 
-    /** The position and the result of the last {@link #findPhase}. */
-    private long phasePosition;
-
-    private int phase;
-
     DesignReader(Design design) {
         this.design = design;
         List<FourierTerms.Term> terms = design.fourier().listTerms();
@@ -66,14 +61,13 @@ final class DesignReader {
         return regressors;
     }
 
-    /** Returns the position of {@code time} modulo {@link #getCycleLength}, which must be positive. */
-    int findPhase(double time) {
-        long position = clock.computePosition((long) time);
-        phase = position == phasePosition + 1 && phase + 1 < cycleLength
-                ? phase + 1
-                : Math.floorMod(position, cycleLength);
-        phasePosition = position;
-        return phase;
+    /** Returns the phase of each of {@code rows}. {@link #getCycleLength} must be positive. */
+    int[] computePhases(SeriesRows rows) {
+        int[] phases = new int[rows.getRowCount()];
+        if (phases.length > 0) {
+            clock.computePhases(rows.columns().get(Design.TIME_COLUMN), 0, 1, phases.length, cycleLength, phases);
+        }
+        return phases;
     }
 
     double[] copyFourierTerms(long position) {

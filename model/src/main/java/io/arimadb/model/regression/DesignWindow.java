@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class DesignWindow {
     private final Design design;
     private final DesignReader fourierReader;
+    private final FourierClock clock;
     private final @Nullable RegressorTable table;
     private final VectorLoops loops = new VectorLoops();
 
@@ -82,6 +83,7 @@ final class DesignWindow {
         this.design = design;
         table = design.table() == null ? null : new RegressorTable(1, tableCells);
         fourierReader = new DesignReader(design.withoutColumns());
+        clock = new FourierClock(design);
         phases = new int[design.countPhases() > 0 ? maxElementCount : 0];
         int termCount = phases.length > 0 ? 0 : design.fourier().listTerms().size();
         columns = new double[design.getSeriesColumnCount() + termCount][maxElementCount];
@@ -90,7 +92,14 @@ final class DesignWindow {
 
     /** Loads the steps of {@link ChunkWindows#readLanes}. */
     void loadLanes(ChunkWindows windows, int startStep, int endStep) {
-        for (int column = 0; column < design.getSeriesColumnCount(); column++) {
+        windows.readLanes(0, startStep, endStep, columns[0]);
+        computeResponses(LANE_COUNT * (endStep - startStep));
+        loadRegressorLanes(windows, startStep, endStep);
+    }
+
+    /** As {@link #loadLanes} without the response, which {@link #addDerivatives} does not need. */
+    void loadRegressorLanes(ChunkWindows windows, int startStep, int endStep) {
+        for (int column = Design.TIME_COLUMN; column < design.getSeriesColumnCount(); column++) {
             if (column != Design.TIME_COLUMN || table != null || design.hasFourierTerms()) {
                 windows.readLanes(column, startStep, endStep, columns[column]);
             }
@@ -102,6 +111,7 @@ final class DesignWindow {
         for (int column = 0; column < design.getSeriesColumnCount() && rows.getRowCount() > 0; column++) {
             System.arraycopy(rows.columns().get(column), 0, columns[column], 0, rows.getRowCount());
         }
+        computeResponses(rows.getRowCount());
         completeColumns(1, rows.getRowCount());
     }
 
@@ -140,17 +150,21 @@ final class DesignWindow {
         }
     }
 
-    private void completeColumns(int width, int elementCount) {
-        Blocking.checkInterrupted();
+    private void computeResponses(int elementCount) {
         for (int i = 0; i < elementCount && (design.transform() != Transform.NONE || design.level() != 0); i++) {
             columns[0][i] = design.computeResponse(columns[0][i]);
         }
+    }
+
+    private void completeColumns(int width, int elementCount) {
+        Blocking.checkInterrupted();
         for (int lane = 0; lane < width; lane++) {
             if (table != null) {
                 findTableRows(table, lane, width, elementCount);
             }
             if (phases.length > 0) {
-                findPhases(lane, width, elementCount);
+                clock.computePhases(
+                        columns[Design.TIME_COLUMN], lane, width, elementCount, fourierReader.getCycleLength(), phases);
             } else if (design.hasFourierTerms()) {
                 computeFourierTerms(lane, width, elementCount);
             }
@@ -166,13 +180,6 @@ final class DesignWindow {
                 nextTime = rows.getStartTime(row + 1);
             }
             tableRows[i] = row;
-        }
-    }
-
-    private void findPhases(int lane, int width, int elementCount) {
-        double[] times = columns[Design.TIME_COLUMN];
-        for (int i = lane; i < elementCount; i += width) {
-            phases[i] = fourierReader.findPhase(times[i]);
         }
     }
 

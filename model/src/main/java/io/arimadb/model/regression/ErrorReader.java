@@ -35,7 +35,9 @@ final class ErrorReader {
             }
         } else {
             addColumnEffects(rows, errors);
-            addFourierEffects(rows.columns().get(Design.TIME_COLUMN), errors);
+            if (effectsByPhase.length > 0) {
+                addFourierEffects(reader.computePhases(rows), errors);
+            }
         }
         double[] values = rows.values();
         for (int row = 0; row < errors.length; row++) {
@@ -52,9 +54,9 @@ final class ErrorReader {
         }
     }
 
-    private void addFourierEffects(double[] times, double[] effects) {
-        for (int row = 0; row < effects.length && effectsByPhase.length > 0; row++) {
-            int phase = reader.findPhase(times[row]);
+    private void addFourierEffects(int[] phases, double[] effects) {
+        for (int row = 0; row < effects.length; row++) {
+            int phase = phases[row];
             if (Double.isNaN(effectsByPhase[phase])) {
                 effectsByPhase[phase] = reader.combineFourierTerms(coefficients, phase);
             }

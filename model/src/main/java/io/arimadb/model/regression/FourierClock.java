@@ -38,6 +38,22 @@ final class FourierClock {
         return lookUpPosition(key);
     }
 
+    /** Writes the position modulo {@code cycleLength} of every {@code stride}th of {@code times}, from {@code first} up to {@code end}, to the same index of {@code phases}. */
+    void computePhases(double[] times, int first, int stride, int end, int cycleLength, int[] phases) {
+        long step = grid.step();
+        for (int index = first; index < end; ) {
+            int phase = Math.floorMod(lookUpPosition((long) times[index]), cycleLength);
+            long key = nextKey;
+            long endKey = needsOffset ? offsetEndKey : Long.MIN_VALUE;
+            phases[index] = phase;
+            for (index += stride; index < end && times[index] == (double) key && key < endKey; index += stride) {
+                phase = phase + 1 < cycleLength ? phase + 1 : 0;
+                phases[index] = phase;
+                key += step;
+            }
+        }
+    }
+
     /** Returns whether {@code rowCount} rows at distinct grid times from {@code firstKey} to {@code lastKey} have consecutive positions. */
     boolean isConsecutive(long firstKey, long lastKey, long rowCount) {
         long firstPosition = computePosition(firstKey);

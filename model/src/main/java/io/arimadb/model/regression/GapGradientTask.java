@@ -80,7 +80,11 @@ public record GapGradientTask(RegressionErrors errors, FilterTask filter, int ma
         ChunkVector values =
                 ChunkVector.createZero(history.getRowCount(), windows.chunk().getRowCount());
         loadWindows(
-                windows, window, values, (count, array, index) -> window.computeErrors(terms, 0, count, array, index));
+                windows,
+                window,
+                true,
+                values,
+                (count, array, index) -> window.computeErrors(terms, 0, count, array, index));
         gaps.forEach(gap -> drawLine(gap, values));
 
         ChunkVector derivatives =
@@ -96,6 +100,7 @@ public record GapGradientTask(RegressionErrors errors, FilterTask filter, int ma
         loadWindows(
                 windows,
                 window,
+                false,
                 derivatives,
                 (count, array, index) -> window.addDerivatives(terms, 0, count, array, index));
         return sums;
@@ -106,13 +111,21 @@ public record GapGradientTask(RegressionErrors errors, FilterTask filter, int ma
     }
 
     private static void loadWindows(
-            ChunkWindows windows, DesignWindow window, ChunkVector vector, WindowConsumer consumer) {
+            ChunkWindows windows,
+            DesignWindow window,
+            boolean needsResponse,
+            ChunkVector vector,
+            WindowConsumer consumer) {
         window.loadRows(windows.history());
         consumer.accept(vector.history().length, vector.history(), 0);
         int laneLength = vector.getLaneLength();
         for (int step = 0; step < laneLength; step += WINDOW_LENGTH) {
             int endStep = Math.min(laneLength, step + WINDOW_LENGTH);
-            window.loadLanes(windows, step, endStep);
+            if (needsResponse) {
+                window.loadLanes(windows, step, endStep);
+            } else {
+                window.loadRegressorLanes(windows, step, endStep);
+            }
             consumer.accept(LANE_COUNT * (endStep - step), vector.elements(), LANE_COUNT * step);
         }
         SeriesRows remaining = windows.readRows(LANE_COUNT * laneLength, vector.elements().length);

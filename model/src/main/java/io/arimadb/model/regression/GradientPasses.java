@@ -13,13 +13,44 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
 
 /** Runs the passes that give a regression's likelihood with its derivatives by all coefficients. */
 record GradientPasses(RegressionSeries series, LikelihoodSpec spec) {
     /** @param rightSide minus half of the derivative of SSE by the coefficient of each regressor */
-    record Sums(LikelihoodSums likelihood, double[] rightSide) {}
+    record Sums(LikelihoodSums likelihood, double[] rightSide) {
+
+        LikelihoodSums addToSse(double change, double[] gradientChange) {
+            return likelihood.add(new LikelihoodSums(
+                    DD.of(change),
+                    DD.ZERO,
+                    0,
+                    DoubleDoubles.fromDoubles(gradientChange),
+                    DoubleDoubles.createZeros(gradientChange.length),
+                    0));
+        }
+    }
+
+    /** Evaluates the objective of {@code options}, or returns nothing if the filter cannot start on each chunk's history. */
+    Optional<Sums> computeSums(
+            double[] armaCoefficients, double[] coefficients, FitOptions options, PassListener listener) {
+        if (!options.isSumOfSquares(series.rows().getFilledRowCount())) {
+            return computeLikelihood(armaCoefficients, coefficients, options, listener);
+        }
+        Order order = spec.order();
+        AdjointFilter filter = new AdjointFilter(order, armaCoefficients);
+        for (int lagCount : CrossSummary.LEVELS) {
+            OptionalInt length = filter.findResponseLength(lagCount);
+            if (length.isPresent() && series.canSendHistory(lagCount + order.getDifferencingLag())) {
+                Sums sums = computeSquares(armaCoefficients, coefficients, length.getAsInt(), lagCount);
+                listener.onPass(sums.likelihood().sse().hi(), 0);
+                return Optional.of(sums);
+            }
+        }
+        return Optional.empty();
+    }
 
     /**
      * Evaluates a conditional sum of squares, whose filter ends within {@code responseLength} differenced rows.

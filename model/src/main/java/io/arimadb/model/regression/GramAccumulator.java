@@ -64,9 +64,10 @@ final class GramAccumulator {
     void consumeRows(SeriesRows rows, boolean isCounted) {
         Blocking.checkInterrupted();
         double[] errors = errorReader.computeErrors(rows);
+        int[] phases = phaseCount > 0 ? reader.computePhases(rows) : new int[0];
         for (int row = 0; row < errors.length; row++) {
             if (steadyGram != null && steadyGram.isInRun()) {
-                row = steadyGram.consumeRows(rows, row, errors, design.getColumnCount(), isCounted);
+                row = steadyGram.consumeRows(rows, row, errors, phases, isCounted);
                 if (row == errors.length) {
                     return;
                 }
@@ -76,7 +77,7 @@ final class GramAccumulator {
             if (rows.isReading(row)) {
                 consumeReading(reader.readRegressors(rows, row), errors[row], isCounted);
                 if (phaseCount > 0) {
-                    extendRun(reader.findPhase(rows.columns().get(Design.TIME_COLUMN)[row]));
+                    extendRun(phases[row]);
                 }
             } else {
                 filter.skipRow(rows.getCode(row));

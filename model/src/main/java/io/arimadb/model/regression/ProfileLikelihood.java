@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitSums;
 import io.arimadb.model.Order;
 import io.arimadb.model.RegressionEstimate;
@@ -14,8 +15,10 @@ import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.Neighborhood;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.regression.ProfileDifferences.Sample;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.SeriesChecks;
 import java.util.Arrays;
@@ -45,6 +48,12 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     /** Fewer than this many evaluations follow the last accepted one, besides the differences of a Hessian. */
     private static final int CACHED_SOLUTION_COUNT = 4;
 
+    /** In standard errors. A gradient pass that is further from the regressors' best coefficients is repeated there. */
+    private static final double MAX_PASS_DISTANCE = 1e-6;
+
+    /** {@link ProfileDifferences} give the slopes of the regressors' coefficients within this distance of their ARIMA coefficients. */
+    private static final double SLOPE_RADIUS = 1e-4;
+
     /** What gives an evaluation. */
     public enum Source {
         /** The summary alone. Where it is not accurate, as {@link #CHUNKS}. */
@@ -71,6 +80,9 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     /** The best coefficients of the regressors at some ARIMA coefficients. */
     private record Solution(double[] armaCoefficients, GramMatrix matrix, double[] coefficients) {}
 
+    /** A gradient pass at {@code coefficients}, which are next to those of {@code solution}. */
+    private record CheckedSolution(Solution solution, double[] coefficients, GradientPasses.Sums sums) {}
+
     private final Problem problem;
     private final Order order;
     private final PassListener listener;
@@ -78,6 +90,11 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     private final Queue<Solution> solutions = EvictingQueue.create(CACHED_SOLUTION_COUNT);
     private GramPasses passes;
     private Source source;
+    /** Null unless gradient passes evaluate the errors. */
+    private @Nullable FitOptions gradientOptions;
+
+    private @Nullable CheckedSolution checked;
+    private @Nullable ProfileDifferences differences;
 
     /** @param evaluatorFactory creates the likelihood of a series of errors, which reports its own passes to {@code listener} */
     public ProfileLikelihood(
@@ -102,6 +119,29 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
                 gradient,
                 DoubleDoubles.createZeros(gradient.length),
                 0);
+    }
+
+    /** Evaluates the errors by {@link GradientPasses} for as long as those succeed. The points of a Hessian then need no products of the regressors. */
+    public void enableGradientPasses(FitOptions options) {
+        gradientOptions = options;
+    }
+
+    @Override
+    public Optional<Neighborhood> evaluateNeighborhood(DD[] center, List<DD[]> neighbors) {
+        double[] point = DoubleDoubles.getHighParts(center);
+        if (gradientOptions == null
+                || neighbors.isEmpty()
+                || findSummaryPoint(point).isPresent()) {
+            return Optional.empty();
+        }
+        LikelihoodSums centerSums = findCheckedSolution(point)
+                .map(found -> found.sums.likelihood())
+                .orElseGet(() -> evaluateOnRows(center, Precision.DOUBLE));
+        Optional<ProfileDifferences> found =
+                findCheckedSolution(point).flatMap(solution -> computeDifferences(solution, neighbors));
+        differences = found.orElse(null);
+        List<LikelihoodSums> sums = found.map(ProfileDifferences::neighborSums).orElse(List.of());
+        return Optional.of(new Neighborhood(centerSums, sums, sums));
     }
 
     @Override
@@ -137,7 +177,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
                         solution.coefficients,
                         deviations,
                         sums,
-                        this::findCoefficients));
+                        moved -> findNearCoefficients(armaCoefficients, moved)));
     }
 
     /**
@@ -145,16 +185,19 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
      * their own: an uncentered regressor follows the mean, whose tolerance is relative to its value.
      */
     public double measureChange(double[] armaCoefficients, double[] nextArmaCoefficients) {
-        return compareCoefficients(findCoefficients(armaCoefficients), findCoefficients(nextArmaCoefficients));
+        return compareCoefficients(
+                findCoefficients(armaCoefficients), findNearCoefficients(armaCoefficients, nextArmaCoefficients));
     }
 
     /**
      * Lengthens the chunks' histories until that no longer moves a regressor's coefficient. Missing readings slow the decay of a filter's start, and
-     * the sums of squares show only a far larger error.
+     * the sums of squares show only a far larger error. A gradient pass checks its own seeds, so coefficients that it has corrected need no confirmation.
      */
     public void confirmHistory(double[] armaCoefficients) {
         double lastChange = Double.POSITIVE_INFINITY;
-        while (source != Source.SEQUENTIAL && problem.series.rows().getFilledRowCount() > 0) {
+        while (source != Source.SEQUENTIAL
+                && findCheckedSolution(armaCoefficients).isEmpty()
+                && problem.series.rows().getFilledRowCount() > 0) {
             Optional<GramPasses> longer = passes.lengthenHistory(armaCoefficients);
             if (longer.isEmpty()) {
                 return;
@@ -177,6 +220,63 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
         return IntStream.range(0, after.get().length)
                 .mapToDouble(i -> Math.abs(before.get()[i] / after.get()[i] - 1) / MAX_RELATIVE_ERROR)
                 .reduce(0, Math::max);
+    }
+
+    /** As {@link #findCoefficients} at {@code moved}, which is next to {@code armaCoefficients}. */
+    private Optional<double[]> findNearCoefficients(double[] armaCoefficients, double[] moved) {
+        return Optional.ofNullable(differences)
+                .filter(near -> MathArrays.distanceInf(near.center(), armaCoefficients) <= SLOPE_RADIUS)
+                .flatMap(near -> findCoefficients(armaCoefficients)
+                        .map(start -> MathArrays.ebeAdd(
+                                start, near.predictChanges(MathArrays.ebeSubtract(moved, armaCoefficients)))))
+                .or(() -> findCoefficients(moved));
+    }
+
+    private Optional<CheckedSolution> findCheckedSolution(double[] armaCoefficients) {
+        return Optional.ofNullable(checked)
+                .filter(found -> Arrays.equals(found.solution.armaCoefficients, armaCoefficients));
+    }
+
+    /** Corrects {@code solution} by a gradient pass, and by a second if the correction is not negligible. */
+    private Optional<CheckedSolution> checkSolution(Solution solution) {
+        double[] coefficients = solution.coefficients;
+        for (int passCount = 0; passCount < 2; passCount++) {
+            GradientPasses.Sums sums = runGradientPass(solution.armaCoefficients, coefficients)
+                    .filter(found -> hasSumOfSquares(
+                            solution.matrix, found.likelihood().sse().hi()))
+                    .orElse(null);
+            if (sums == null) {
+                break;
+            }
+            double[] step = solution.matrix.solveSystem(sums.rightSide());
+            double[] corrected = MathArrays.ebeAdd(coefficients, step);
+            if (MathArrays.linearCombination(step, sums.rightSide())
+                    <= MAX_PASS_DISTANCE * MAX_PASS_DISTANCE * sums.likelihood().getResidualVariance()) {
+                return Optional.of(new CheckedSolution(
+                        new Solution(solution.armaCoefficients, solution.matrix, corrected), coefficients, sums));
+            }
+            coefficients = corrected;
+        }
+        gradientOptions = null;
+        return Optional.empty();
+    }
+
+    private Optional<ProfileDifferences> computeDifferences(CheckedSolution center, List<DD[]> neighbors) {
+        List<Sample> samples = neighbors.stream()
+                .map(DoubleDoubles::getHighParts)
+                .flatMap(point ->
+                        runGradientPass(point, center.coefficients).map(sums -> new Sample(point, sums)).stream())
+                .toList();
+        return samples.size() < neighbors.size()
+                ? Optional.empty()
+                : ProfileDifferences.compute(
+                        center.solution.matrix, new Sample(center.solution.armaCoefficients, center.sums), samples);
+    }
+
+    private Optional<GradientPasses.Sums> runGradientPass(double[] armaCoefficients, double[] coefficients) {
+        return Optional.ofNullable(gradientOptions)
+                .flatMap(options -> new GradientPasses(problem.series, problem.spec)
+                        .computeSums(armaCoefficients, coefficients, options, listener));
     }
 
     /** Returns the regressors' coefficients, without a pass if the summary is exact. */
@@ -252,6 +352,14 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
         Solution solution = solveOnRows(
                         DoubleDoubles.getHighParts(candidate), roundCoefficients(candidate, minPrecision))
                 .orElse(null);
+        checked = solution == null || minPrecision != Precision.DOUBLE
+                ? null
+                : checkSolution(solution).orElse(null);
+        if (checked != null) {
+            solutions.removeIf(cached -> Arrays.equals(cached.armaCoefficients, DoubleDoubles.getHighParts(candidate)));
+            solutions.add(checked.solution);
+            return checked.sums.likelihood();
+        }
         RegressionErrors errors =
                 series.createErrors(solution == null ? problem.pilot.coefficients() : solution.coefficients, order);
         LikelihoodSums sums =

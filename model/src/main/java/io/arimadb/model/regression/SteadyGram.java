@@ -3,7 +3,10 @@ package io.arimadb.model.regression;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.model.forecast.ColumnFilter;
+import io.arimadb.model.likelihood.Range;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.SeriesRows;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +23,15 @@ final class SteadyGram {
     /** The regressors that are not Fourier terms, the constant if there is one, and the errors. */
     private final int[] otherIndexes;
 
-    private final double[] others;
+    private final int columnRegressorCount;
+    private final VectorLoops loops = new VectorLoops();
     private final double[] otherRawSquares;
-    private final ColumnProducts otherProducts;
+    /** A lower triangle. */
+    private final double[][] otherProducts;
+
     private final long[] rowCountsByPhase;
-    /** The filtered other columns, phase by phase. */
-    private final double[] sumsByPhase;
+    /** For each of the other columns, its filtered sum at each phase. */
+    private final double[][] sumsByPhase;
     /** The filtered Fourier terms at each phase. */
     private final double[][] filteredTerms;
 
@@ -43,11 +49,12 @@ final class SteadyGram {
         fourierIndexes =
                 IntStream.range(design.getColumnCount(), design.countTerms()).toArray();
         otherIndexes = design.listOtherIndexes(columnCount);
-        others = new double[otherIndexes.length];
-        otherRawSquares = new double[others.length];
-        otherProducts = new ColumnProducts(others.length);
+        columnRegressorCount = design.getColumnCount();
+        otherRawSquares = new double[otherIndexes.length];
+        otherProducts = new double[otherIndexes.length][];
+        Arrays.setAll(otherProducts, i -> new double[i + 1]);
         rowCountsByPhase = new long[cycleLength];
-        sumsByPhase = new double[cycleLength * others.length];
+        sumsByPhase = new double[otherIndexes.length][cycleLength];
         filteredTerms = new double[cycleLength][];
         ColumnFilter fourierFilter = filter.selectColumns(fourierIndexes);
         for (int step = 0; step < cycleLength; step++) {
@@ -71,26 +78,32 @@ final class SteadyGram {
      *
      * @param isCounted false if {@code rows} only start the filter
      */
-    int consumeRows(SeriesRows rows, int firstRow, double[] errors, int columnCount, boolean isCounted) {
-        ColumnFilter runFilter = requireNonNull(otherFilter);
-        double[] times = rows.columns().get(Design.TIME_COLUMN);
-        int row = firstRow;
-        for (; row < errors.length && rows.isReading(row) && reader.findPhase(times[row]) == nextPhase; row++) {
-            if (columnCount > 0) {
-                System.arraycopy(reader.readColumns(rows, row), 0, others, 0, columnCount);
-            }
-            others[columnCount] = 0;
-            others[others.length - 1] = errors[row];
-            for (int column = 0; column < (isCounted ? others.length : 0); column++) {
-                otherRawSquares[column] += others[column] * others[column];
-            }
-            runFilter.consumeReading(others);
-            if (isCounted) {
-                addRow();
-            }
+    int consumeRows(SeriesRows rows, int firstRow, double[] errors, int[] phases, boolean isCounted) {
+        int endRow = firstRow;
+        for (; endRow < errors.length && phases[endRow] == nextPhase && rows.isReading(endRow); endRow++) {
+            rowCountsByPhase[nextPhase] += isCounted ? 1 : 0;
             nextPhase = nextPhase + 1 < cycleLength ? nextPhase + 1 : 0;
         }
-        return row;
+        int count = endRow - firstRow;
+        double[][] columns = new double[otherIndexes.length][count];
+        for (int row = 0; row < count && columnRegressorCount > 0; row++) {
+            double[] regressors = reader.readColumns(rows, firstRow + row);
+            for (int column = 0; column < columnRegressorCount; column++) {
+                columns[column][row] = regressors[column];
+            }
+        }
+        System.arraycopy(errors, firstRow, columns[columns.length - 1], 0, count);
+        for (int column = 0; column < columns.length; column++) {
+            double[] raw = columns[column];
+            columns[column] = requireNonNull(otherFilter)
+                    .consumeColumn(column, Range.of(raw))
+                    .array();
+            if (isCounted) {
+                otherRawSquares[column] += loops.computeDot(raw, 0, raw, 0, count);
+                addColumn(columns, column, count, phases[firstRow]);
+            }
+        }
+        return endRow;
     }
 
     /** Advances the filter of all columns to the end of the run. */
@@ -106,11 +119,10 @@ final class SteadyGram {
 
     /** Adds the sums of all runs to the lower {@code triangle} of the products, and to the columns' {@code rawSquares}. */
     void addSums(double[][] triangle, double[] rawSquares) {
-        double[][] otherTriangle = otherProducts.getTriangle();
-        for (int i = 0; i < others.length; i++) {
+        for (int i = 0; i < otherIndexes.length; i++) {
             rawSquares[otherIndexes[i]] += otherRawSquares[i];
             for (int j = 0; j <= i; j++) {
-                triangle[otherIndexes[i]][otherIndexes[j]] += otherTriangle[i][j];
+                triangle[otherIndexes[i]][otherIndexes[j]] += otherProducts[i][j];
             }
         }
         for (int phase = 0; phase < cycleLength; phase++) {
@@ -123,19 +135,22 @@ final class SteadyGram {
                 for (int j = 0; j <= i; j++) {
                     triangle[index][fourierIndexes[j]] += rowCount * terms[i] * terms[j];
                 }
-                for (int j = 0; j < others.length; j++) {
+                for (int j = 0; j < otherIndexes.length; j++) {
                     triangle[Math.max(index, otherIndexes[j])][Math.min(index, otherIndexes[j])] +=
-                            terms[i] * sumsByPhase[phase * others.length + j];
+                            terms[i] * sumsByPhase[j][phase];
                 }
             }
         }
     }
 
-    private void addRow() {
-        otherProducts.addRow(others);
-        rowCountsByPhase[nextPhase]++;
-        for (int column = 0; column < others.length; column++) {
-            sumsByPhase[nextPhase * others.length + column] += others[column];
+    /** {@code columns} are filtered up to {@code column}, and have {@code count} rows from {@code firstPhase} on. */
+    private void addColumn(double[][] columns, int column, int count, int firstPhase) {
+        double[] dots =
+                loops.computeDots(columns[column], 0, Arrays.copyOf(columns, column + 1), new int[column + 1], count);
+        VectorLoops.addMultiple(otherProducts[column], 0, 1, dots, 0, dots.length);
+        for (int row = 0, phase = firstPhase; row < count; row += cycleLength - phase, phase = 0) {
+            VectorLoops.addMultiple(
+                    sumsByPhase[column], phase, 1, columns[column], row, Math.min(cycleLength - phase, count - row));
         }
     }
 

@@ -60,8 +60,8 @@ class LongRegressionTest {
 
         FittedModel model = fitAndObserve(data, order, options);
 
-        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeLessThanOrEqualTo(3 + countFinalPasses(model));
-        assertThat(tasks).filteredOn(GapGradientTask.class::isInstance).hasSizeBetween(2, 10);
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeLessThanOrEqualTo(5);
+        assertThat(tasks).filteredOn(GapGradientTask.class::isInstance).hasSizeBetween(2, 10 + countFinalPasses(model));
         assertSameFit(model, data.fitSequentially(order, options));
         assertSameFit(model, fitWithoutSummary(data, model, options));
     }
@@ -92,6 +92,20 @@ class LongRegressionTest {
 
         assertThat(estimate.coefficients()[0]).isCloseTo(slope, withinPercentage(100 * TOLERANCE));
         assertThat(estimate.standardErrors()[0]).isCloseTo(standardError, withinPercentage(0.1));
+    }
+
+    /** The regressor is the previous error plus noise, so its coefficient moves with the AR coefficient. */
+    @Test
+    void differencesAllowForCorrelatedCoefficients() {
+        double[] errors = TestSeries.simulateArma(ROW_COUNT, 1, List.of(0.6), List.of());
+        double[] regressor = TestSeries.simulateArma(ROW_COUNT, 2, List.of(), List.of());
+        Arrays.setAll(regressor, row -> regressor[row] + errors[Math.max(0, row - 1)]);
+        RegressionCase data = RegressionCase.of(removeRuns(errors, 20, 10, 1), regressor);
+
+        FittedModel model = fitAndObserve(data, "(1,0,0)", FitOptions.DEFAULT);
+
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeLessThanOrEqualTo(4);
+        assertSameFit(model, fitWithoutSummary(data, model, FitOptions.DEFAULT));
     }
 
     @Test
@@ -141,8 +155,8 @@ class LongRegressionTest {
 
         FittedModel model = fitAndObserve(data, "(0,1,1)", FitOptions.DEFAULT);
 
-        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeBetween(3, 2 + countFinalPasses(model));
-        assertThat(tasks).filteredOn(GradientTask.class::isInstance).hasSizeBetween(1, 3);
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeBetween(3, 4);
+        assertThat(tasks).filteredOn(GradientTask.class::isInstance).hasSizeBetween(1, 3 + countFinalPasses(model));
         assertSameFit(model, data.fitSequentially("(0,1,1)", FitOptions.DEFAULT));
     }
 
@@ -232,9 +246,9 @@ class LongRegressionTest {
         return new Estimator(options).fitRegression(series.withRows(observed), Order.parse(order), FitListener.NONE);
     }
 
-    /** The products at the maximum (twice), at the end of its last step, at each difference of the Hessian, and at each slope of the regressors. */
+    /** The gradient passes at the maximum and at each difference of the Hessian. */
     private static int countFinalPasses(FittedModel model) {
-        return 3 + 2 * model.coefficients().length + (model.hasMean() ? 1 : 0);
+        return 1 + model.coefficients().length + (model.hasMean() ? 1 : 0);
     }
 
     /** Fits the order of {@code model} again from zero, with one filter of all regressors at every point. */
