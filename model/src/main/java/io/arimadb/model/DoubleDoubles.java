@@ -52,7 +52,9 @@ public final class DoubleDoubles {
 
     public static DD[] subtractVectors(DD[] left, DD[] right) {
         DD[] difference = new DD[left.length];
-        Arrays.setAll(difference, i -> left[i].subtract(right[i]));
+        for (int i = 0; i < difference.length; i++) {
+difference[i] = left[i].subtract(right[i]);
+}
         return difference;
     }
 
@@ -91,16 +93,29 @@ public final class DoubleDoubles {
             for (int row = column + 1; row < dimension; row++) {
                 pivot = Math.abs(rows[row][column].hi()) > Math.abs(rows[pivot][column].hi()) ? row : pivot;
             }
-            DD[] pivotRow = scaleVector(rows[pivot], rows[pivot][column].reciprocal());
+            DD[] pivotRow = rows[pivot];
             rows[pivot] = rows[column];
-            for (int row = 0; row < dimension; row++) {
-                rows[row] =
-                        row == column ? pivotRow : subtractVectors(rows[row], scaleVector(pivotRow, rows[row][column]));
-            }
+            rows[column] = pivotRow;
+            eliminateColumn(rows, column);
         }
         return Arrays.stream(rows)
                 .map(row -> Arrays.copyOfRange(row, dimension, 2 * dimension))
                 .toArray(DD[][]::new);
+    }
+
+    /** Uses the pivot on the diagonal, and updates only the later columns. */
+    private static void eliminateColumn(DD[][] rows, int column) {
+        DD[] pivotRow = rows[column];
+        DD reciprocal = pivotRow[column].reciprocal();
+        for (int j = column + 1; j < pivotRow.length; j++) {
+            pivotRow[j] = reciprocal.multiply(pivotRow[j]);
+        }
+        for (int row = 0; row < rows.length; row++) {
+            DD[] target = rows[row];
+            for (int j = column + 1; j < target.length && row != column; j++) {
+                target[j] = target[j].subtract(target[column].multiply(pivotRow[j]));
+            }
+        }
     }
 
     /** Returns {@code left + right} minus its rounded value, exactly (Knuth's two-sum). */

@@ -36,32 +36,42 @@ final class Matrices {
     /** Returns {@code left + factor * right}. */
     static DD[] addMultiple(DD[] left, DD[] right, DD factor) {
         DD[] sum = new DD[left.length];
-        Arrays.setAll(sum, i -> left[i].add(right[i].multiply(factor)));
+        for (int i = 0; i < sum.length; i++) {
+sum[i] = left[i].add(right[i].multiply(factor));
+}
         return sum;
     }
 
     static DD[] add(DD[] left, DD[] right) {
         DD[] sum = new DD[left.length];
-        Arrays.setAll(sum, i -> left[i].add(right[i]));
+        for (int i = 0; i < sum.length; i++) {
+sum[i] = left[i].add(right[i]);
+}
         return sum;
     }
 
     static DD[][] add(DD[][] left, DD[][] right) {
         DD[][] sum = new DD[left.length][];
-        Arrays.setAll(sum, i -> add(left[i], right[i]));
+        for (int i = 0; i < sum.length; i++) {
+sum[i] = add(left[i], right[i]);
+}
         return sum;
     }
 
     static DD[][] subtract(DD[][] left, DD[][] right) {
         DD[][] difference = new DD[left.length][];
-        Arrays.setAll(difference, i -> DoubleDoubles.subtractVectors(left[i], right[i]));
+        for (int i = 0; i < difference.length; i++) {
+difference[i] = DoubleDoubles.subtractVectors(left[i], right[i]);
+}
         return difference;
     }
 
     /** Returns {@code matrix + factor * vector vector'}. */
     static DD[][] addOuterProduct(DD[][] matrix, DD[] vector, double factor) {
         DD[][] sum = new DD[matrix.length][];
-        Arrays.setAll(sum, i -> addMultiple(matrix[i], vector, vector[i].multiply(factor)));
+        for (int i = 0; i < sum.length; i++) {
+sum[i] = addMultiple(matrix[i], vector, vector[i].multiply(factor));
+}
         return sum;
     }
 
@@ -80,7 +90,9 @@ final class Matrices {
     /** Returns {@code left right'}. */
     static DD[][] multiplyByTranspose(DD[][] left, DD[][] right) {
         DD[][] product = new DD[left.length][];
-        Arrays.setAll(product, i -> multiply(right, left[i]));
+        for (int i = 0; i < product.length; i++) {
+product[i] = multiply(right, left[i]);
+}
         return product;
     }
 
