@@ -53,8 +53,8 @@ public final class DoubleDoubles {
     public static DD[] subtractVectors(DD[] left, DD[] right) {
         DD[] difference = new DD[left.length];
         for (int i = 0; i < difference.length; i++) {
-difference[i] = left[i].subtract(right[i]);
-}
+            difference[i] = left[i].subtract(right[i]);
+        }
         return difference;
     }
 

@@ -1,5 +1,6 @@
 package io.arimadb.model.likelihood.filter;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.Order;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.StatisticKey;
@@ -28,7 +29,7 @@ final class BasisCache {
         }
     }
 
-    private record Key(Order order, List<DD> coefficients, long seriesRowCount) {}
+    private record Key(Order order, List<DD> coefficients, long seriesRowCount, EstimatorVersion version) {}
 
     private BasisCache() {}
 
@@ -37,9 +38,10 @@ final class BasisCache {
     }
 
     /** As {@link ResidualBasis#of}. Concurrent callers may each compute it. */
-    Optional<ResidualBasis> findBasis(FilterModel model, long seriesRowCount) {
-        Key key = new Key(model.spec.order(), List.of(model.expanded.getCoefficients()), seriesRowCount);
-        return findCached(key).or(() -> ResidualBasis.of(model, seriesRowCount).map(basis -> addBasis(key, basis)));
+    Optional<ResidualBasis> findBasis(FilterModel model, long seriesRowCount, EstimatorVersion version) {
+        Key key = new Key(model.spec.order(), List.of(model.expanded.getCoefficients()), seriesRowCount, version);
+        return findCached(key)
+                .or(() -> ResidualBasis.of(model, seriesRowCount, version).map(basis -> addBasis(key, basis)));
     }
 
     private synchronized Optional<ResidualBasis> findCached(Key key) {

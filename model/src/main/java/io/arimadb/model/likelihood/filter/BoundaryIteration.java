@@ -33,6 +33,9 @@ final class BoundaryIteration {
     /** Rounds continue only while each reduces the mismatch by this factor. */
     private static final double MIN_REDUCTION = 10;
 
+    /** The mismatch between ranges has been up to this multiple of that within them, and then fell by at most half in a further round. */
+    private static final double MISMATCH_PER_INNER_MISMATCH = 4;
+
     private static final int MAX_ROUND_COUNT = 6;
 
     private final Precision precision;
@@ -47,6 +50,7 @@ final class BoundaryIteration {
     private double relativeMismatch = Double.POSITIVE_INFINITY;
     private boolean isFinished;
     private boolean isConverged;
+    private boolean isAtInnerMismatch;
 
     /** Takes the state before the first range and the adjoint after the last one. The other boundaries start at zero. */
     BoundaryIteration(
@@ -114,6 +118,8 @@ final class BoundaryIteration {
         relativeMismatch = mismatch.toRelativeError(sweep.sums());
         roundCount++;
         isConverged = relativeMismatch <= getMaxMismatch(sweep.sums());
+        isAtInnerMismatch =
+                relativeMismatch <= MISMATCH_PER_INNER_MISMATCH * innerMismatch.toRelativeError(sweep.sums());
         isFinished = relativeMismatch <= getTolerance(precision, sweep.sums())
                 || !(relativeMismatch * MIN_REDUCTION < previous)
                 || roundCount == MAX_ROUND_COUNT;
@@ -127,6 +133,11 @@ final class BoundaryIteration {
 
     boolean isConverged() {
         return isConverged;
+    }
+
+    /** Returns whether the boundaries have converged to the errors within the ranges, which no round reduces. */
+    boolean hasReachedInnerMismatch() {
+        return isConverged && isAtInnerMismatch;
     }
 
     private static double getMaxMismatch(LikelihoodSums sums) {

@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
@@ -67,13 +68,16 @@ final class ChunkScan {
 
     private List<LikelihoodSums> runRounds(List<Candidate> candidates) {
         List<Candidate> pending = new ArrayList<>(candidates);
+        FilterTask task = createTask(candidates, Mode.SUMS);
+        boolean stopsAtInnerMismatch = task.usesSparseSolver() && task.version().isAtLeast(EstimatorVersion.THIRD);
         for (Mode mode = Mode.TRANSFER; !pending.isEmpty(); mode = Mode.REFINED_TRANSFER) {
             if (series.getChunkCount() > 1) {
                 runTransferPass(pending, mode);
             }
             runSumPass(pending);
-            pending.removeIf(
-                    candidate -> candidate.iteration.isFinished() || Conditioning.exceedsRoundingLimit(candidate.sums));
+            pending.removeIf(candidate -> candidate.iteration.isFinished()
+                    || (stopsAtInnerMismatch && candidate.iteration.hasReachedInnerMismatch())
+                    || Conditioning.exceedsRoundingLimit(candidate.sums));
         }
         return candidates.stream()
                 .map(candidate -> candidate.iteration.isConverged()

@@ -37,32 +37,32 @@ final class Matrices {
     static DD[] addMultiple(DD[] left, DD[] right, DD factor) {
         DD[] sum = new DD[left.length];
         for (int i = 0; i < sum.length; i++) {
-sum[i] = left[i].add(right[i].multiply(factor));
-}
+            sum[i] = left[i].add(right[i].multiply(factor));
+        }
         return sum;
     }
 
     static DD[] add(DD[] left, DD[] right) {
         DD[] sum = new DD[left.length];
         for (int i = 0; i < sum.length; i++) {
-sum[i] = left[i].add(right[i]);
-}
+            sum[i] = left[i].add(right[i]);
+        }
         return sum;
     }
 
     static DD[][] add(DD[][] left, DD[][] right) {
         DD[][] sum = new DD[left.length][];
         for (int i = 0; i < sum.length; i++) {
-sum[i] = add(left[i], right[i]);
-}
+            sum[i] = add(left[i], right[i]);
+        }
         return sum;
     }
 
     static DD[][] subtract(DD[][] left, DD[][] right) {
         DD[][] difference = new DD[left.length][];
         for (int i = 0; i < difference.length; i++) {
-difference[i] = DoubleDoubles.subtractVectors(left[i], right[i]);
-}
+            difference[i] = DoubleDoubles.subtractVectors(left[i], right[i]);
+        }
         return difference;
     }
 
@@ -70,8 +70,8 @@ difference[i] = DoubleDoubles.subtractVectors(left[i], right[i]);
     static DD[][] addOuterProduct(DD[][] matrix, DD[] vector, double factor) {
         DD[][] sum = new DD[matrix.length][];
         for (int i = 0; i < sum.length; i++) {
-sum[i] = addMultiple(matrix[i], vector, vector[i].multiply(factor));
-}
+            sum[i] = addMultiple(matrix[i], vector, vector[i].multiply(factor));
+        }
         return sum;
     }
 
@@ -91,8 +91,8 @@ sum[i] = addMultiple(matrix[i], vector, vector[i].multiply(factor));
     static DD[][] multiplyByTranspose(DD[][] left, DD[][] right) {
         DD[][] product = new DD[left.length][];
         for (int i = 0; i < product.length; i++) {
-product[i] = multiply(right, left[i]);
-}
+            product[i] = multiply(right, left[i]);
+        }
         return product;
     }
 

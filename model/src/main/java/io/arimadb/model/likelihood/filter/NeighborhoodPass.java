@@ -117,7 +117,7 @@ final class NeighborhoodPass {
         List<DD[]> gradients = new ArrayList<>();
         for (CandidatePass pass : listNeighborPasses()) {
             FilterModel model = pass.getRequest().orElseThrow().model();
-            Optional<ResidualBasis> basis = ResidualBasis.of(model, filter.seriesRowCount());
+            Optional<ResidualBasis> basis = ResidualBasis.of(model, filter.seriesRowCount(), filter.version());
             if (basis.isEmpty()) {
                 sums.addRoundingError(Double.POSITIVE_INFINITY);
                 return;

@@ -5,6 +5,7 @@ import static io.arimadb.model.likelihood.filter.Matrices.transpose;
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.ExpandedModel;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,8 +34,14 @@ final class ResidualBasis {
     /** Bounds the memory of an instance: five matrices and the powers of the core in double-double, the padded matrices and the memo. */
     static final int MAX_DOUBLE_COUNT = 7000 + BasisMemo.MAX_DOUBLE_COUNT;
 
-    /** The information of a range is that of endless readings less that of the later ones, so it loses digits if the decay is far longer than the series. */
-    private static final int MAX_DECAY_LENGTH_PER_ROW = 256;
+    /**
+     * The information of a range is that of endless readings less that of the later ones, so it loses digits if the decay is far longer than the series. Up
+     * to this limit the mismatch has stayed near 1e-8, and the row filter loses more (journal/slow-roots-with-gaps.md).
+     */
+    private static final int MAX_DECAY_LENGTH_PER_ROW = 1 << 14;
+
+    /** That of {@link EstimatorVersion#SECOND}. */
+    private static final int MAX_SECOND_DECAY_LENGTH_PER_ROW = 256;
 
     /** A shorter series has the same bound on its roots. */
     private static final int MIN_BOUND_ROW_COUNT = 1000;
@@ -45,6 +52,7 @@ final class ResidualBasis {
     /** At coefficients of 0, the derivatives outlast the powers by fewer rows. */
     private static final int MIN_DECAY_LENGTH = 16;
 
+    final EstimatorVersion version;
     final int size;
     final int lagCount;
 
@@ -93,7 +101,9 @@ final class ResidualBasis {
     /** The core of {@code A} to the powers 1, 2, 4 and so on, while they are not negligible. */
     private final List<DD[][]> corePowers;
 
-    private ResidualBasis(ExpandedModel model, DD[] maPolynomial, DD[][] companion, DD[][] coreScale) {
+    private ResidualBasis(
+            ExpandedModel model, DD[] maPolynomial, DD[][] companion, DD[][] coreScale, EstimatorVersion version) {
+        this.version = version;
         size = companion.length;
         lagCount = size - CORE_SIZE;
         coreIndex = lagCount * (WIDTH + 1);
@@ -129,7 +139,7 @@ final class ResidualBasis {
     }
 
     /** Returns empty if an MA root is nearer to the unit circle than a fit of {@code seriesRowCount} rows allows. */
-    static Optional<ResidualBasis> of(FilterModel model, long seriesRowCount) {
+    static Optional<ResidualBasis> of(FilterModel model, long seriesRowCount, EstimatorVersion version) {
         int size = Math.max(CORE_SIZE + 1, model.shape.getSize());
         DD[] maPolynomial = toPolynomial(model.expanded.getMaWeights(), 1, size);
         DD[][] companion = DoubleDoubles.createZeroMatrix(size);
@@ -140,15 +150,27 @@ final class ResidualBasis {
         List<DD[][]> powers = listPowers(transpose(copyCore(companion)));
         DD[][] firstResidual = DoubleDoubles.createZeroMatrix(CORE_SIZE);
         firstResidual[0][0] = DD.ONE;
-        return 1L << powers.size() > MAX_DECAY_LENGTH_PER_ROW * Math.max(MIN_BOUND_ROW_COUNT, seriesRowCount)
+        double maxLengthPerRow =
+                version.isAtLeast(EstimatorVersion.THIRD) ? MAX_DECAY_LENGTH_PER_ROW : MAX_SECOND_DECAY_LENGTH_PER_ROW;
+        return powers.size() > MAX_DOUBLING_COUNT
+                        || 1L << powers.size() > maxLengthPerRow * Math.max(MIN_BOUND_ROW_COUNT, seriesRowCount)
                 ? Optional.empty()
                 : Optional.of(new ResidualBasis(
-                        model.expanded, maPolynomial, companion, factorGram(sumCongruences(powers, firstResidual))));
+                        model.expanded,
+                        maPolynomial,
+                        companion,
+                        factorGram(sumCongruences(powers, firstResidual)),
+                        version));
     }
 
     /** Returns a power of two from which on the powers of {@code A} and their derivatives are negligible, or {@code maxLength} if that is less. */
     int getDecayLength(int maxLength) {
         return (int) Math.min(maxLength, Math.max(MIN_DECAY_LENGTH, 1L << corePowers.size()));
+    }
+
+    /** Returns the core of {@code A} to the power {@code length}, a power of two below the decay length, with each element rounded once. */
+    double[][] getCorePower(int length) {
+        return DoubleDoubles.getHighParts(corePowers.get(Integer.numberOfTrailingZeros(length)));
     }
 
     /** Returns {@code A} to the power {@code length}, without the rounding errors of that many steps. */

@@ -6,6 +6,7 @@ import static io.arimadb.model.likelihood.filter.PaddedMatrices.ZERO;
 import static io.arimadb.model.likelihood.filter.ResidualBasis.CORE_SIZE;
 import static java.lang.Math.fma;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.filter.SolverBuffers.Buffer;
 import java.util.Arrays;
 
@@ -18,6 +19,9 @@ final class ResponseTables {
 
     /** Balances the length of the table against the jumps that have no missing row. */
     private static final int JUMPS_PER_BLOCK = 4;
+
+    /** With a shorter decay, the error that {@link #removeDrift} removes is below that of the sweeps. */
+    private static final int MIN_DRIFT_DECAY_LENGTH = 1 << 17;
 
     final ResidualBasis basis;
     final BasisDerivatives derivatives = new BasisDerivatives();
@@ -54,6 +58,10 @@ final class ResponseTables {
         int length = (jumpCount + 1) * JUMP_STRIDE;
         jumps = buffers.getArray(Buffer.JUMPS, length);
         tabulateJumps();
+        if (basis.version.isAtLeast(EstimatorVersion.THIRD)
+                && basis.getDecayLength(MIN_DRIFT_DECAY_LENGTH) == MIN_DRIFT_DECAY_LENGTH) {
+            removeDrift();
+        }
         byJumps = buffers.getArray(Buffer.BY_JUMPS, length);
         Arrays.fill(byJumps, 0, length, 0);
     }
@@ -191,6 +199,24 @@ final class ResponseTables {
             CoreMatrices.storeRow(jumps, entry + 6, p20, p21, p22);
             int index = (length - 1) * WIDTH + basis.lagCount;
             CoreMatrices.storeRow(jumps, entry + CROSS_OFFSET, crosses[index], crosses[index + 1], crosses[index + 2]);
+        }
+    }
+
+    /**
+     * Recomputes each power in {@link #jumps} from one factor for each bit of its length. The rounding error of a slow eigenvalue of {@code A} would
+     * otherwise accumulate over all rows of a range, whereas the {@link PieceScan} has exact powers.
+     */
+    private void removeDrift() {
+        for (int highestBit = 1; highestBit < jumpCount; highestBit *= 2) {
+            double[][] power = basis.getCorePower(highestBit);
+            for (int length = highestBit; length < Math.min(2 * highestBit, jumpCount); length++) {
+                for (int i = 0; i < CORE_SIZE; i++) {
+                    for (int j = 0; j < CORE_SIZE; j++) {
+                        jumps[length * JUMP_STRIDE + i * CORE_SIZE + j] = CoreMatrices.multiplyColumn(
+                                jumps, (length - highestBit) * JUMP_STRIDE + j, power[i][0], power[i][1], power[i][2]);
+                    }
+                }
+            }
         }
     }
 

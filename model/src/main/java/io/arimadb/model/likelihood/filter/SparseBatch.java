@@ -136,7 +136,8 @@ final class SparseBatch {
         Map<SparseEvaluation, Request> pending = new LinkedHashMap<>();
         long heldCount = 0;
         for (Request request : requests) {
-            Optional<ResidualBasis> basis = bases.findBasis(request.model(), request.seriesRowCount());
+            Optional<ResidualBasis> basis =
+                    bases.findBasis(request.model(), request.seriesRowCount(), request.version());
             List<WindowLayout> windowLayouts =
                     basis.map(found -> findLayouts(request, found, missingRows)).orElse(List.of());
             if (windowLayouts.isEmpty()) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChunkedFilterTest {
     private final List<Double> passMismatches = new ArrayList<>();
@@ -109,6 +110,21 @@ class ChunkedFilterTest {
 
         assertSumsMatch(evaluate(testCase, 7, true), testCase.computeSums(Precision.COMPENSATED), 1e-7);
         assertThat(passMismatches).hasSize(2);
+    }
+
+    /** The MA roots are 0.3 and 1 - 1e-7. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 48})
+    void rootThatOutlastsTheSeriesTakesOneAccurateScanInDoubles(int runLength) {
+        FilterCase testCase = FilterCase.simulate("(1,1,2)", "0.8 -1.2999999 0.29999997", 200_000)
+                .withGaps(0.005, runLength);
+
+        LikelihoodSums sums = evaluate(testCase, 2, true);
+
+        assertThat(passMismatches).hasSize(2);
+        assertThat(sums.precision()).isEqualTo(Precision.DOUBLE);
+        assertThat(sums.boundaryMismatch()).isLessThan(1e-9);
+        assertSumsMatch(sums, testCase.computeSums(Precision.COMPENSATED), 1e-7);
     }
 
     @Test

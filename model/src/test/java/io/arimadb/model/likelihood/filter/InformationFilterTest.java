@@ -104,7 +104,8 @@ class InformationFilterTest {
         FilterRun(EstimatorVersion version, double[] scores) {
             FilterCase testCase = FilterCase.simulate(order, coefficients, 0);
             model = new FilterModel(testCase.spec(), testCase.getPreciseCoefficients(), Precision.DOUBLE);
-            ResidualBasis basis = ResidualBasis.of(model, ROW_COUNT).orElseThrow();
+            ResidualBasis basis =
+                    ResidualBasis.of(model, ROW_COUNT, EstimatorVersion.LATEST).orElseThrow();
             SolverBuffers buffers = new SolverBuffers();
             for (SolverBuffers.Buffer buffer : SolverBuffers.Buffer.values()) {
                 Arrays.fill(buffers.getArray(buffer, 1 << 18), Double.NaN);
