@@ -14,6 +14,7 @@ import static io.arimadb.model.likelihood.filter.SweepLoop.STATE_ROW_COUNT;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.filter.SweepLoop.Operation;
 import io.arimadb.model.likelihood.filter.WindowLayout.Block;
@@ -30,9 +31,11 @@ final class BlockSweep {
     static final int MAX_P = SweepLoop.MAX_P;
 
     private final ResidualBasis basis;
-    private final int[] missingRows;
     private final int p;
     private final int q;
+    /** The first sweep omits the steps that are this far from the near spans, since their effect on the scores and the boundaries is negligible. */
+    private final int memoryLength;
+
     private final double[] arWeights;
     private final GapSignals gaps;
     private final BlockEdges edges = new BlockEdges();
@@ -62,13 +65,16 @@ final class BlockSweep {
      */
     record Tile(int firstStep, int endStep, double[] values, double[] signals) {}
 
-    BlockSweep(ExpandedModel model, ResidualBasis basis, int[] missingRows) {
+    BlockSweep(ExpandedModel model, ResidualBasis basis, WindowLayout layout, EstimatorVersion version) {
         this.basis = basis;
-        this.missingRows = missingRows;
         p = model.getOrder().getArLag();
         q = model.getOrder().getMaLag();
+        int decayLength = version.isAtLeast(EstimatorVersion.THIRD)
+                ? basis.getDecayLength(layout.blockLength)
+                : layout.blockLength;
+        memoryLength = q == 0 ? 0 : decayLength;
         arWeights = PaddedMatrices.fromVector(model.getArWeights());
-        gaps = new GapSignals(model, missingRows);
+        gaps = new GapSignals(model, layout.missingRows);
         residualsToState = PaddedMatrices.transpose(basis.residualsToState);
         scoreToOutputs = PaddedMatrices.transpose(basis.scoreToOutputs);
         forward = new SweepKernel(Operation.FORWARD, model);
@@ -85,12 +91,10 @@ final class BlockSweep {
     void computeScores(Tile tile, Block block, double[] scores, double[] boundaries) {
         double[] signals = tile.signals;
         int length = block.endStep() - block.firstStep();
-        computeOwnResiduals(tile, block);
+        GapSpans spans = block.spans().widen(memoryLength);
+        computeOwnResiduals(tile, block, spans);
         edges.readSteps(signals, length, residualsToState).storeVectors(block.pieces(), boundaries, END_STATE);
-        Arrays.fill(signals, length * LANE_COUNT, (length + WIDTH) * LANE_COUNT, 0);
-        if (q > 0) {
-            backward.runSteps(ZERO, 0, signals, loopState, 0, length);
-        }
+        computeOwnOutputs(signals, spans);
         edges.readSteps(signals, 0, basis.stateToInputs).storeVectors(block.pieces(), boundaries, START_SCORE);
         for (Piece piece : block.pieces()) {
             gaps.computeScores(signals, piece, scores);
@@ -101,7 +105,7 @@ final class BlockSweep {
     void addSums(Tile tile, Block block, double[] corrections, double[] boundaries) {
         double[] signals = tile.signals;
         int length = block.endStep() - block.firstStep();
-        GapSpans spans = GapSpans.of(block, missingRows);
+        GapSpans spans = block.spans();
         clearInputs(signals, spans);
         edges.loadVectors(block.pieces(), boundaries, START_STATE).writeSteps(signals, 0, basis.outputsToScore);
         for (Piece piece : block.pieces()) {
@@ -166,22 +170,30 @@ final class BlockSweep {
         maxSquaredError = Math.max(maxSquaredError, squaredError);
     }
 
-    /** Writes the residuals of the block by itself to the signals. Without MA terms, only those near gaps have an effect on the scores. */
-    private void computeOwnResiduals(Tile tile, Block block) {
-        int length = block.endStep() - block.firstStep();
+    /** Writes the residuals of each near span by itself to the signals, and those that follow the block. */
+    private void computeOwnResiduals(Tile tile, Block block, GapSpans spans) {
+        int length = spans.length();
         int offset = getValueOffset(tile, block);
-        Arrays.fill(loopState, 0);
-        if (q > 0) {
-            forward.runSteps(tile.values, offset, tile.signals, loopState, 0, length);
-        } else {
-            GapSpans spans = GapSpans.of(block, missingRows);
-            for (int step = 0; step < length; step = spans.findEndStep(step)) {
-                if (spans.isNear(step)) {
-                    forward.runSteps(tile.values, offset, tile.signals, loopState, step, spans.findEndStep(step));
-                }
+        for (int step = 0; step < length; step = spans.findEndStep(step)) {
+            if (spans.isNear(step)) {
+                Arrays.fill(loopState, 0);
+                forward.runSteps(tile.values, offset, tile.signals, loopState, step, spans.findEndStep(step));
             }
         }
         forward.runSteps(means, -length * LANE_COUNT, tile.signals, loopState, length, length + WIDTH);
+    }
+
+    /** Replaces the residuals of each near span by {@code u}, which is 0 after the span. */
+    private void computeOwnOutputs(double[] signals, GapSpans spans) {
+        for (int step = 0; step < spans.length(); step = spans.findEndStep(step)) {
+            if (spans.isNear(step)) {
+                int endStep = spans.findEndStep(step);
+                Arrays.fill(signals, endStep * LANE_COUNT, (endStep + WIDTH) * LANE_COUNT, 0);
+                if (q > 0) {
+                    backward.runSteps(ZERO, 0, signals, loopState, step, endStep);
+                }
+            }
+        }
     }
 
     /** Replaces the inputs by the residuals. Those after the block follow from its rows alone. */

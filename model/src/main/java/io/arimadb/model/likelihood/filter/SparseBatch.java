@@ -2,10 +2,6 @@ package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
-import com.google.common.collect.Multimaps;
-import io.arimadb.common.Blocking;
-import io.arimadb.model.kernel.DifferencedChunk;
-import io.arimadb.model.likelihood.filter.BlockSweep.Tile;
 import io.arimadb.model.likelihood.filter.SparseEvaluation.Request;
 import io.arimadb.model.likelihood.filter.SparseEvaluation.Result;
 import io.arimadb.model.likelihood.filter.WindowLayout.Range;
@@ -21,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -128,8 +123,16 @@ final class SparseBatch {
                 || request.input().firstRowIndex() != input.firstRowIndex()) {
             return false;
         }
-        SeriesRows suffix = input.historyRows().slice(length - history.getRowCount(), length);
-        return Arrays.equals(history.values(), suffix.values()) && Arrays.equals(history.mask(), suffix.mask());
+        SeriesRows longest = input.historyRows();
+        int start = length - history.getRowCount();
+        return Arrays.equals(history.values(), 0, history.getRowCount(), longest.values(), start, length)
+                && Arrays.equals(
+                        history.mask(),
+                        0,
+                        history.mask().length,
+                        longest.mask(),
+                        Math.min(start, longest.mask().length),
+                        longest.mask().length);
     }
 
     private void evaluateRequests(MissingRows missingRows, Map<Request, Result> results) {
@@ -184,43 +187,22 @@ final class SparseBatch {
 
     /** Removes the evaluations from {@code pending}. */
     private void runEvaluations(Map<SparseEvaluation, Request> pending, Map<Request, Result> results) {
-        sweepWindows(pending.keySet().stream(), SparseWindow::computeScores);
+        if (pending.isEmpty()) {
+            return;
+        }
+        TileScan scan = new TileScan(chunk, input.history(), differencePeriods);
+        scan.sweepWindows(listWindows(pending.keySet().stream()), SparseWindow::computeScores);
         pending.keySet().forEach(evaluation -> evaluation.solveWindows(buffers));
-        sweepWindows(pending.keySet().stream().filter(SparseEvaluation::needsSums), SparseWindow::addSums);
+        scan.sweepWindows(
+                listWindows(pending.keySet().stream().filter(SparseEvaluation::needsSums)), SparseWindow::addSums);
         pending.forEach(
                 (evaluation, request) -> evaluation.computeResult().ifPresent(result -> results.put(request, result)));
         pending.clear();
     }
 
-    private void sweepWindows(Stream<SparseEvaluation> evaluations, BiConsumer<SparseWindow, Tile> sweep) {
-        List<SparseWindow> windows = evaluations
+    private static List<SparseWindow> listWindows(Stream<SparseEvaluation> evaluations) {
+        return evaluations
                 .flatMap(evaluation -> evaluation.getWindows().stream())
                 .toList();
-        int blockLength = WindowLayout.chooseBlockLength(chunk.getRowCount());
-        DifferencedChunk differences = new DifferencedChunk(chunk, input.history(), differencePeriods);
-        double[] values = new double[blockLength * LANE_COUNT];
-        double[] signals = new double[(blockLength + PaddedMatrices.WIDTH) * LANE_COUNT];
-        Multimaps.index(windows, SparseWindow::getHistoryLanes).asMap().forEach((lanes, sharingWindows) -> {
-            for (Tile tile : listTiles(-lanes.length(), 0, values, signals)) {
-                lanes.readSteps(differences, tile.firstStep(), tile.endStep() - tile.firstStep(), values);
-                sharingWindows.forEach(window -> sweep.accept(window, tile));
-            }
-        });
-        int endStep = windows.isEmpty() ? 0 : chunk.getRowCount() - (LANE_COUNT - 1) * chunk.getLaneLength();
-        for (Tile tile : listTiles(0, endStep, values, signals)) {
-            Blocking.checkInterrupted();
-            differences.readSteps(tile.firstStep(), tile.endStep() - tile.firstStep(), values);
-            windows.forEach(window -> sweep.accept(window, tile));
-        }
-    }
-
-    private List<Tile> listTiles(int firstStep, int endStep, double[] values, double[] signals) {
-        int blockLength = WindowLayout.chooseBlockLength(chunk.getRowCount());
-        List<Tile> tiles = new ArrayList<>();
-        for (int step = firstStep; step < endStep; step = tiles.getLast().endStep()) {
-            tiles.add(new Tile(
-                    step, Math.min(endStep, (Math.floorDiv(step, blockLength) + 1) * blockLength), values, signals));
-        }
-        return tiles;
     }
 }

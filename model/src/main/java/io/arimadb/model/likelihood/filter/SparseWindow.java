@@ -69,7 +69,7 @@ final class SparseWindow {
         derivatives = target == null ? null : new RowDerivatives(model, target, sign);
         hessian = evaluation.hessian();
         size = model.shape.getSize();
-        sweep = new BlockSweep(model.expanded, basis, layout.missingRows);
+        sweep = new BlockSweep(model.expanded, basis, layout, evaluation.version());
         values = new double[getValueCount(layout)];
         boundaries = new double[PieceBoundaries.DOUBLE_COUNT * layout.getPieceCount()];
         sseGradient = new WeightGradient(size);

@@ -32,7 +32,7 @@ final class WindowLayout {
      */
     record Piece(int index, int lane, int firstRow, int endRow, int firstMissingIndex, int endMissingIndex) {}
 
-    record Block(int firstStep, int endStep, List<Piece> pieces) {}
+    record Block(int firstStep, int endStep, List<Piece> pieces, GapSpans spans) {}
 
     /** What determines a layout of a given chunk. */
     record Key(List<Range> ranges, EstimatorVersion version) {}
@@ -72,11 +72,18 @@ final class WindowLayout {
             cuts.add(step);
         }
         int[] steps = Ints.toArray(cuts);
+        List<List<Piece>> piecesByBlock = new ArrayList<>();
         for (int i = 1; i < steps.length; i++) {
-            blocks.add(new Block(steps[i - 1], steps[i], new ArrayList<>()));
+            piecesByBlock.add(new ArrayList<>());
         }
-        ranges.forEach(range -> piecesByRange.add(cutRange(range, steps, missing)));
-        blocks.removeIf(block -> block.pieces.isEmpty());
+        ranges.forEach(range -> piecesByRange.add(cutRange(range, steps, missing, piecesByBlock)));
+        for (int i = 0; i < piecesByBlock.size(); i++) {
+            List<Piece> pieces = piecesByBlock.get(i);
+            if (!pieces.isEmpty()) {
+                blocks.add(new Block(
+                        steps[i], steps[i + 1], pieces, GapSpans.of(steps[i + 1] - steps[i], pieces, missingRows)));
+            }
+        }
     }
 
     /** Balances the work for each piece against the length of the {@link ResponseTables}. */
@@ -121,14 +128,14 @@ final class WindowLayout {
                         key.maxJumpLength));
     }
 
-    private List<Piece> cutRange(Range range, int[] steps, MissingRows missing) {
+    private List<Piece> cutRange(Range range, int[] steps, MissingRows missing, List<List<Piece>> piecesByBlock) {
         List<Piece> pieces = new ArrayList<>();
         int missingIndex = missing.findIndex(range.firstRow);
         for (int row = range.firstRow; row < range.endRow; row = pieces.getLast().endRow) {
-            Block block = blocks.get(Arrays.binarySearch(steps, getStep(row)));
-            int endRow = row + block.endStep - block.firstStep;
+            int blockIndex = Arrays.binarySearch(steps, getStep(row));
+            int endRow = row + steps[blockIndex + 1] - steps[blockIndex];
             pieces.add(new Piece(pieceCount++, getLane(row), row, endRow, missingIndex, missing.findIndex(endRow)));
-            block.pieces.add(pieces.getLast());
+            piecesByBlock.get(blockIndex).add(pieces.getLast());
             missingIndex = pieces.getLast().endMissingIndex;
         }
         return pieces;

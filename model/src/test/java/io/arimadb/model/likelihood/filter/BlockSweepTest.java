@@ -17,12 +17,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BlockSweepTest {
     private static final int ROW_COUNT = 48_005;
 
-    /** The gaps are at every distance from the cells of {@link GapSpans}, and most cells have none. */
+    /** The gaps are at every distance from the cells of {@link GapSpans}, and most cells have none. The first sweep omits those for the smaller MA roots. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             (5,2,0) | 0.5 -0.3 0.2 -0.1 0.15
             (2,0,0) | 0.5 -0.3 4
             (5,2,3) | 0.5 -0.3 0.2 -0.1 0.15 0.6 0.4 0.2
+            (1,1,2) | 0.5 -0.3 0.1
+            (0,2,1) | -0.5
             (1,0,1) | 0.5 -0.8 4
             """)
     void distantGapsMatchTheSequentialFilter(String order, String coefficients) {
