@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.pass;
 
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -30,10 +31,15 @@ public final class SharedScans {
     private static final int MAX_PASSES_OF_OTHER_QUEUE = 2;
 
     private final Multiset<String> runningQueueKeys = ConcurrentHashMultiset.create();
+    private final Multiset<Long> runningDigests = ConcurrentHashMultiset.create();
     private final Map<Key, RunningTask> runningTasks = new ConcurrentHashMap<>();
 
     /** An interactive search must not wait for a pass that yields to others. */
-    private record Key(long sequenceDigest, Priority priority, ChunkTask task) {}
+    private record Key(long sequenceDigest, Priority priority, ChunkTask task) {
+        static Key of(long sequenceDigest, String queueKey, PassTask task) {
+            return new Key(sequenceDigest, Priority.ofQueueKey(queueKey), task.task());
+        }
+    }
 
     private record RunningTask(PassTask task, String queueKey, ListenableFuture<PassResult> pass, int index) {
         boolean canServe(PassTask other) {
@@ -59,7 +65,8 @@ public final class SharedScans {
     }
 
     /**
-     * Returns the results of {@code tasks}, and starts a pass for those that are not running yet.
+     * Returns the results of {@code tasks}, and starts a pass for those that are not running yet. While other passes scan the same
+     * chunks, its slow tasks get a pass of their own, so that the light ones can be shared.
      *
      * @param sequenceDigest the {@link ChunkSequence#getDigest} of the chunks that {@code passStarter} scans
      */
@@ -68,46 +75,66 @@ public final class SharedScans {
             String queueKey,
             List<PassTask> tasks,
             Function<List<PassTask>, ListenableFuture<PassResult>> passStarter) {
-        Function<PassTask, Key> toKey = task -> new Key(sequenceDigest, Priority.ofQueueKey(queueKey), task.task());
         List<PassTask> ownTasks = new ArrayList<>();
+        List<PassTask> slowTasks = new ArrayList<>();
         List<PassTask> joinedTasks = new ArrayList<>();
         List<ListenableFuture<PassResult>> joinedResults = new ArrayList<>();
+        boolean hasOtherPass = runningDigests.contains(sequenceDigest);
         for (PassTask task : tasks) {
-            RunningTask running = task.task().isLight() ? runningTasks.get(toKey.apply(task)) : null;
+            RunningTask running =
+                    task.task().isLight() ? runningTasks.get(Key.of(sequenceDigest, queueKey, task)) : null;
             if (running != null
                     && running.canServe(task)
                     && (running.queueKey.equals(queueKey)
                             || runningQueueKeys.count(running.queueKey) <= MAX_PASSES_OF_OTHER_QUEUE)) {
                 joinedTasks.add(task);
                 joinedResults.add(running.copyResult());
+            } else if (hasOtherPass && !task.task().isLight()) {
+                slowTasks.add(task);
             } else {
                 ownTasks.add(task);
             }
         }
-        if (joinedTasks.isEmpty()) {
-            return publishPass(tasks, toKey, queueKey, passStarter.apply(tasks));
+        if (ownTasks.size() == tasks.size() || slowTasks.size() == tasks.size()) {
+            return publishPass(sequenceDigest, queueKey, tasks, passStarter);
         }
-        Metrics.counter("arimadb.pass.shared.tasks").increment(joinedTasks.size());
-        List<ListenableFuture<PassResult>> parts = new ArrayList<>();
-        if (!ownTasks.isEmpty()) {
-            parts.add(publishPass(ownTasks, toKey, queueKey, passStarter.apply(ownTasks)));
+        List<ListenableFuture<PassResult>> parts = Stream.of(ownTasks, slowTasks)
+                .filter(part -> !part.isEmpty())
+                .map(part -> publishPass(sequenceDigest, queueKey, part, passStarter))
+                .collect(toCollection(ArrayList::new));
+        if (!joinedTasks.isEmpty()) {
+            Metrics.counter("arimadb.pass.shared.tasks").increment(joinedTasks.size());
+            // The other search may be canceled, or fail for a reason of its own.
+            parts.add(Futures.catchingAsync(
+                    concatResults(joinedResults),
+                    Exception.class,
+                    _ -> passStarter.apply(joinedTasks),
+                    directExecutor()));
         }
-        // The other search may be canceled, or fail for a reason of its own.
-        parts.add(Futures.catchingAsync(
-                concatResults(joinedResults), Exception.class, _ -> passStarter.apply(joinedTasks), directExecutor()));
-        List<PassTask> resultOrder =
-                Stream.concat(ownTasks.stream(), joinedTasks.stream()).toList();
+        List<PassTask> resultOrder = Stream.of(ownTasks, slowTasks, joinedTasks)
+                .flatMap(List::stream)
+                .toList();
         return Futures.transform(
                 concatResults(parts), result -> reorderResults(result, resultOrder, tasks), directExecutor());
     }
 
     private ListenableFuture<PassResult> publishPass(
-            List<PassTask> tasks, Function<PassTask, Key> toKey, String queueKey, ListenableFuture<PassResult> pass) {
+            long sequenceDigest,
+            String queueKey,
+            List<PassTask> tasks,
+            Function<List<PassTask>, ListenableFuture<PassResult>> passStarter) {
+        ListenableFuture<PassResult> pass = passStarter.apply(tasks);
         runningQueueKeys.add(queueKey);
-        pass.addListener(() -> runningQueueKeys.remove(queueKey), directExecutor());
+        runningDigests.add(sequenceDigest);
+        pass.addListener(
+                () -> {
+                    runningQueueKeys.remove(queueKey);
+                    runningDigests.remove(sequenceDigest);
+                },
+                directExecutor());
         if (tasks.stream().allMatch(task -> task.task().isLight())) {
             for (int index = 0; index < tasks.size(); index++) {
-                Key key = toKey.apply(tasks.get(index));
+                Key key = Key.of(sequenceDigest, queueKey, tasks.get(index));
                 RunningTask running = new RunningTask(tasks.get(index), queueKey, pass, index);
                 runningTasks.put(key, running);
                 pass.addListener(() -> runningTasks.remove(key, running), directExecutor());

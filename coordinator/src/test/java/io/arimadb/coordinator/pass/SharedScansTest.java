@@ -73,6 +73,19 @@ class SharedScansTest {
     }
 
     @Test
+    void slowTaskGetsItsOwnPassWhileAnotherScansTheSameChunks() {
+        var _ = startPass(createTask(0.1));
+        var mixed = startPass(createTask(0.2, DerivativeOrder.HESSIAN), createTask(0.3), createTask(0.1));
+        var joiner = startPass(createTask(0.3));
+
+        assertThat(passes.listCoefficients()).containsExactly(List.of(0.1), List.of(0.3), List.of(0.2));
+        passes.completePass(1);
+        assertThat(getSums(joiner)).containsExactly(0.3);
+        passes.completeAllPasses();
+        assertThat(getSums(mixed)).containsExactly(0.2, 0.3, 0.1);
+    }
+
+    @Test
     void searchRunsItsOwnPassIfTheOtherIsCanceledOrFails() {
         var canceled = startPass(createTask(0.1));
         var _ = startPass(createTask(0.2));
