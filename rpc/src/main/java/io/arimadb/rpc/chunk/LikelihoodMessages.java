@@ -14,6 +14,7 @@ import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.sample.SampleDesign;
 import io.arimadb.model.likelihood.sample.SampleTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
+import io.arimadb.model.likelihood.solver.SolverNeighborhoodTask;
 import io.arimadb.rpc.proto.FilterTaskMessage;
 import io.arimadb.rpc.proto.GapResidualsMessage;
 import io.arimadb.rpc.proto.GapSolverTaskMessage;
@@ -22,6 +23,7 @@ import io.arimadb.rpc.proto.NeighborhoodTaskMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;
 import io.arimadb.rpc.proto.SampleTaskMessage;
 import io.arimadb.rpc.proto.SegmentTaskMessage;
+import io.arimadb.rpc.proto.SolverNeighborhoodTaskMessage;
 import io.arimadb.rpc.proto.UnobservedPhasesMessage;
 import java.util.BitSet;
 import java.util.List;
@@ -136,6 +138,23 @@ final class LikelihoodMessages {
                                 ? task.version().toMessage()
                                 : 0)
                 .build();
+    }
+
+    static SolverNeighborhoodTaskMessage toMessage(SolverNeighborhoodTask task) {
+        SolverNeighborhoodTaskMessage.Builder message = SolverNeighborhoodTaskMessage.newBuilder()
+                .setCenter(toMessage(task.center()))
+                .setChunkCount(task.chunkCount())
+                .setFilledRowCount(task.filledRowCount());
+        task.neighbors().forEach(neighbor -> message.addNeighborsBuilder().addAllCoefficients(neighbor.asList()));
+        return message.build();
+    }
+
+    static SolverNeighborhoodTask toTask(SolverNeighborhoodTaskMessage message) {
+        return new SolverNeighborhoodTask(
+                toTask(message.getCenter()),
+                toCandidates(message.getNeighborsList()),
+                message.getChunkCount(),
+                message.getFilledRowCount());
     }
 
     static GapSolverTask toTask(GapSolverTaskMessage message) {

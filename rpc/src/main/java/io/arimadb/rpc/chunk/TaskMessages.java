@@ -19,6 +19,7 @@ import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.sample.SampleTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
+import io.arimadb.model.likelihood.solver.SolverNeighborhoodTask;
 import io.arimadb.model.regression.ColumnEnergiesTask;
 import io.arimadb.model.regression.CrossProductsTask;
 import io.arimadb.model.regression.ErrorCheckTask;
@@ -100,6 +101,7 @@ public final class TaskMessages {
                         .getDifferencesBuilder()
                         .setDifferences(encodeDifferences(task.differences()))
                         .setMean(task.mean());
+            case SolverNeighborhoodTask task -> message.setSolverNeighborhood(LikelihoodMessages.toMessage(task));
             case GapSolverTask task -> message.setGapSolver(LikelihoodMessages.toMessage(task));
             case GapResiduals task -> message.setGapResiduals(LikelihoodMessages.toMessage(task));
             case GapProducts task -> {
@@ -176,6 +178,7 @@ public final class TaskMessages {
                         decodeDifferencing(message.getLagRank().getDifferencingList()),
                         message.getLagRank().getSkippedRowCount());
             case SEGMENT_DIFFERENCES -> decodeDifferences(message.getSegmentDifferences());
+            case SOLVER_NEIGHBORHOOD -> LikelihoodMessages.toTask(message.getSolverNeighborhood());
             case GAP_SOLVER -> LikelihoodMessages.toTask(message.getGapSolver());
             case GAP_RESIDUALS -> LikelihoodMessages.toTask(message.getGapResiduals());
             case GAP_PRODUCTS -> {

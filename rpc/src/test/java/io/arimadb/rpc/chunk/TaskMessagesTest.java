@@ -25,6 +25,7 @@ import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.sample.SampleDesign;
 import io.arimadb.model.likelihood.sample.SampleTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
+import io.arimadb.model.likelihood.solver.SolverNeighborhoodTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
@@ -103,6 +104,11 @@ class TaskMessagesTest {
                     1L << 33,
                     phase == GapSolverTask.Phase.WHOLE ? EstimatorVersion.SECOND : EstimatorVersion.THIRD);
             assertThat(copyThroughBytes(task)).isEqualTo(task);
+            if (phase == GapSolverTask.Phase.SEEDED) {
+                ChunkTask neighborhood =
+                        new SolverNeighborhoodTask(task, List.of(ImmutableDoubleArray.of(0.4, -0.5)), 70, 1L << 34);
+                assertThat(copyThroughBytes(neighborhood)).isEqualTo(neighborhood);
+            }
         }
         SegmentDifferences differences = new SegmentDifferences(new Differencing(List.of(1, 48)), new GapRule(384, 48));
         for (ChunkTask task : List.of(

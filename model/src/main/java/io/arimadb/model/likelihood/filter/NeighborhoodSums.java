@@ -15,7 +15,7 @@ import org.hipparchus.util.MathArrays;
  * What a {@link NeighborhoodTask} sums besides the center's {@link SeededSums}: the change of both gradients from the center to each neighbor. A chunk may
  * <i>omit</i> that of the log determinant. The <i>sampled</i> chunks stand for those, scaled so that their log determinants agree. Not thread-safe.
  */
-final class NeighborhoodSums {
+public final class NeighborhoodSums {
     /** The mean over the neighbors, on the chunks that evaluate them. */
     private static final int ROUNDING_ERROR = 0;
 
@@ -35,20 +35,20 @@ final class NeighborhoodSums {
     private final double[] sums;
 
     /** Takes ownership of {@code sums}, which has {@link #getSumCount} elements. */
-    NeighborhoodSums(int coefficientCount, double[] sums) {
+    public NeighborhoodSums(int coefficientCount, double[] sums) {
         this.coefficientCount = coefficientCount;
         this.sums = sums;
     }
 
-    static int getSumCount(int coefficientCount, int neighborCount) {
+    public static int getSumCount(int coefficientCount, int neighborCount) {
         return SCALAR_COUNT + coefficientCount * (SSE_CHANGE + VECTORS_PER_NEIGHBOR * neighborCount);
     }
 
-    double[] getSums() {
+    public double[] getSums() {
         return sums;
     }
 
-    void addSseChange(int neighbor, DD[] change) {
+    public void addSseChange(int neighbor, DD[] change) {
         addVector(SSE_CHANGE + VECTORS_PER_NEIGHBOR * neighbor, 1, change);
     }
 
@@ -60,7 +60,7 @@ final class NeighborhoodSums {
      * @param gradients of the log determinant at each neighbor
      * @param sampleWeight the expected number of omitting chunks that this one stands for
      */
-    void addLogDeterminants(LikelihoodSums center, List<DD[]> gradients, double sampleWeight) {
+    public void addLogDeterminants(LikelihoodSums center, List<DD[]> gradients, double sampleWeight) {
         sums[SAMPLED_LOG_DETERMINANT] += sampleWeight * center.logDeterminant().hi();
         addVector(SAMPLED_GRADIENT, sampleWeight, center.logDeterminantGradient());
         for (int i = 0; i < gradients.size(); i++) {
@@ -70,13 +70,13 @@ final class NeighborhoodSums {
         }
     }
 
-    void omitLogDeterminant(LikelihoodSums center) {
+    public void omitLogDeterminant(LikelihoodSums center) {
         sums[OMITTED_LOG_DETERMINANT] += center.logDeterminant().hi();
         addVector(OMITTED_GRADIENT, 1, center.logDeterminantGradient());
     }
 
     /** Converts the totals of all chunks. {@code steps} lead from the {@code center} to the neighbors. */
-    Neighborhood toNeighborhood(LikelihoodSums center, List<DD[]> steps) {
+    public Neighborhood toNeighborhood(LikelihoodSums center, List<DD[]> steps) {
         boolean hasOmissions = sums[OMITTED_LOG_DETERMINANT] != 0;
         double ratio = hasOmissions ? sums[OMITTED_LOG_DETERMINANT] / sums[SAMPLED_LOG_DETERMINANT] : 0;
         double[] omitted = getHighParts(readVector(OMITTED_GRADIENT));

@@ -24,7 +24,7 @@ import org.apache.commons.numbers.core.DD;
  */
 public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRowCount) implements ChunkTask {
     /** The expected size of the sample for the log determinant is one to two times this. */
-    private static final int SAMPLE_CHUNK_COUNT = 16;
+    public static final int SAMPLE_CHUNK_COUNT = 16;
 
     /** The tasks that share their reads of a chunk hold at most this many doubles a row, unless one alone has more. */
     private static final int HELD_DOUBLES_PER_ROW = 3;
@@ -112,11 +112,16 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
 
     /** Returns the probability that the sample has a chunk with {@code missingCount} missing rows. It is 1 for a chunk with a large share of all. */
     double getSampleProbability(int missingCount) {
+        return computeSampleProbability(missingCount, chunkCount, filledRowCount);
+    }
+
+    /** As {@link #getSampleProbability} for a series with {@code chunkCount} chunks and {@code filledRowCount} filled rows. */
+    public static double computeSampleProbability(int missingCount, int chunkCount, long filledRowCount) {
         return Math.min(1, SAMPLE_CHUNK_COUNT * Math.max(1.0 / chunkCount, (double) missingCount / filledRowCount));
     }
 
     /** Returns whether the chunk at {@code firstRowIndex} is in the sample, given its {@code probability}. */
-    static boolean isSampled(long firstRowIndex, double probability) {
+    public static boolean isSampled(long firstRowIndex, double probability) {
         return new SplittableRandom(firstRowIndex).nextDouble() < probability;
     }
 

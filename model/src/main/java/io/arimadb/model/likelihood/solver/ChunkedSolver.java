@@ -7,15 +7,21 @@ import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
 import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.Neighborhood;
+import io.arimadb.model.likelihood.filter.NeighborhoodTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentLengths;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.GapSolverTask.Phase;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -72,21 +78,53 @@ final class ChunkedSolver {
             return reportPass(SolverResult.decode(series.runTask(createTask(coefficients, Phase.WHOLE, 0), List.of())
                     .sums()));
         }
-        int historyLength = StagePlan.getHistoryLength(spec.order());
-        double seedLength = estimateSeedLength(coefficients);
-        for (int factor = seedFactor * seedLength <= getMaxSeedLength() ? seedFactor : 1;
-                options.seedStates() && factor * seedLength <= getMaxSeedLength();
+        return evaluateSeeded(coefficients, task -> series.runTask(task, List.of()))
+                .orElseGet(() -> scanChunks(coefficients));
+    }
+
+    /** See {@link Likelihood#evaluateNeighborhood}. With fewer chunks than its sample has, a neighbor would cost as much as the center. */
+    Optional<Neighborhood> evaluateNeighborhood(double[] center, List<ImmutableDoubleArray> neighbors) {
+        if (!options.version().isAtLeast(EstimatorVersion.THIRD)
+                || series.getChunkCount() <= NeighborhoodTask.SAMPLE_CHUNK_COUNT
+                || series.getFilledRowCount() == 0
+                || neighbors.isEmpty()
+                || SegmentLengthTask.findShortSegments(series).isPresent()) {
+            return Optional.empty();
+        }
+        List<Function<LikelihoodSums, Neighborhood>> converters = new ArrayList<>();
+        return evaluateSeeded(center, centerTask -> {
+                    SolverNeighborhoodTask task = new SolverNeighborhoodTask(
+                            centerTask, neighbors, series.getChunkCount(), series.getFilledRowCount());
+                    TaskResult result = series.runTask(task, List.of());
+                    converters.add(sums -> task.toNeighborhood(sums, result));
+                    return task.getCenterResult(result);
+                })
+                .filter(SolverResult::isAccurate)
+                .map(result -> converters.getLast().apply(result.sums()));
+    }
+
+    /** Returns nothing if no seed is long enough. */
+    private Optional<SolverResult> evaluateSeeded(
+            double[] coefficients, Function<GapSolverTask, TaskResult> passRunner) {
+        double seedLength = StagePlan.getHistoryLength(spec.order()) + computeDecayLength(coefficients);
+        long maxSeedLength = Math.min(MAX_SEED_ROWS, (long) MAX_SEED_CHUNKS * getMaxChunkRowCount());
+        for (int factor = seedFactor * seedLength <= maxSeedLength ? seedFactor : 1;
+                options.seedStates() && factor * seedLength <= maxSeedLength;
                 factor *= SEED_GROWTH) {
-            TaskResult pass =
-                    series.runTask(createTask(coefficients, Phase.SEEDED, roundUp(factor * seedLength)), List.of());
+            TaskResult pass = passRunner.apply(createTask(coefficients, Phase.SEEDED, roundUp(factor * seedLength)));
             SolverResult result = SolverResult.decode(pass.sums());
             double mismatch = computeMismatch(pass.chunkOutputs(), result.sums().getResidualVariance());
             result = reportPass(new SolverResult(result.sums().withBoundaryMismatch(mismatch), result.errors()));
             if (mismatch <= MAX_MISMATCH || !result.isAccurate()) {
                 seedFactor = options.version().isAtLeast(EstimatorVersion.THIRD) ? factor : 1;
-                return result;
+                return Optional.of(result);
             }
         }
+        return Optional.empty();
+    }
+
+    private SolverResult scanChunks(double[] coefficients) {
+        int historyLength = StagePlan.getHistoryLength(spec.order());
         SolverResult result = ChunkScan.evaluate(series, phase -> createTask(coefficients, phase, historyLength));
         listener.onPass(Double.NaN, 0);
         return reportPass(result);
@@ -125,14 +163,6 @@ final class ChunkedSolver {
                 .reduce(1, Math::max);
         measuresBytes = measured <= bound / 2 || bound > 2 * MAX_UNMEASURED_BYTES;
         return tasks.apply(measured);
-    }
-
-    private double estimateSeedLength(double[] coefficients) {
-        return StagePlan.getHistoryLength(spec.order()) + computeDecayLength(coefficients);
-    }
-
-    private long getMaxSeedLength() {
-        return Math.min(MAX_SEED_ROWS, (long) MAX_SEED_CHUNKS * getMaxChunkRowCount());
     }
 
     private int getMaxChunkRowCount() {

@@ -1,5 +1,7 @@
 package io.arimadb.model.likelihood.solver;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
@@ -8,13 +10,16 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.Neighborhood;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The likelihood of a seasonal order, as a least-squares problem in the missing readings and the segments' presamples. With {@code r}
@@ -36,11 +41,17 @@ public final class GapSolver implements Likelihood {
     private final ChunkedSeries series;
     private final LikelihoodSpec spec;
     private final Function<double[], SolverResult> solver;
+    private final @Nullable ChunkedSolver chunkedSolver;
 
-    private GapSolver(ChunkedSeries series, LikelihoodSpec spec, Function<double[], SolverResult> solver) {
+    private GapSolver(
+            ChunkedSeries series,
+            LikelihoodSpec spec,
+            Function<double[], SolverResult> solver,
+            @Nullable ChunkedSolver chunkedSolver) {
         this.series = series;
         this.spec = spec;
         this.solver = solver;
+        this.chunkedSolver = chunkedSolver;
     }
 
     /** Returns a likelihood that reads the rows on the calling thread, in bounded memory and regardless of the chunks. */
@@ -50,7 +61,8 @@ public final class GapSolver implements Likelihood {
                 series,
                 spec,
                 coefficients ->
-                        RangeEvaluation.evaluateSeries(series, spec, lags, coefficients, new StageSolver(), version));
+                        RangeEvaluation.evaluateSeries(series, spec, lags, coefficients, new StageSolver(), version),
+                null);
     }
 
     /** Returns a likelihood that runs {@link GapSolverTask}s on the chunks. */
@@ -60,7 +72,19 @@ public final class GapSolver implements Likelihood {
             UndeterminedLags lags,
             FitOptions options,
             PassListener listener) {
-        return new GapSolver(series, spec, new ChunkedSolver(series, spec, lags, options, listener)::evaluate);
+        ChunkedSolver solver = new ChunkedSolver(series, spec, lags, options, listener);
+        return new GapSolver(series, spec, solver::evaluate, solver);
+    }
+
+    @Override
+    public Optional<Neighborhood> evaluateNeighborhood(DD[] center, List<DD[]> neighbors) {
+        double[] rounded = DoubleDoubles.getHighParts(center);
+        return chunkedSolver == null || !hasBoundedResponse(rounded)
+                ? Optional.empty()
+                : chunkedSolver.evaluateNeighborhood(
+                        rounded,
+                        Lists.transform(
+                                neighbors, point -> ImmutableDoubleArray.copyOf(DoubleDoubles.getHighParts(point))));
     }
 
     @Override

@@ -92,7 +92,7 @@ public record GapSolverTask(
         if (input.chunkInput().length == 0 && (phase == Phase.TRANSFER || phase == Phase.SCANNED)) {
             return new TaskResult(createZeroSums(), List.of(EMPTY));
         }
-        return evaluateRows(input.readRowsWithHistory(chunk), input);
+        return evaluateRows(input.readRowsWithHistory(chunk), input, new StageSolver(), true);
     }
 
     /** Tasks with the same history share the rows in their order, which take about as long to read as to evaluate. */
@@ -107,19 +107,22 @@ public record GapSolverTask(
                             input.historyRows().mask(), previous.historyRows().mask())) {
                 rows = input.readRowsWithHistory(chunk);
             }
-            results.add(((GapSolverTask) input.task()).evaluateRows(rows, input));
+            results.add(((GapSolverTask) input.task()).evaluateRows(rows, input, new StageSolver(), true));
             previous = input;
         }
         return results;
     }
 
-    /** {@code window} is the history of {@code input} and its chunk. */
-    private TaskResult evaluateRows(SeriesRows window, TaskInput input) {
+    GapSolverTask withCoefficients(ImmutableDoubleArray value) {
+        return new GapSolverTask(spec, lags, value, phase, historyLength, solverBytes, seriesRowCount, version);
+    }
+
+    /** {@code window} is the history of {@code input} and its chunk. See {@link SolverSums#hasDeterminant}. */
+    TaskResult evaluateRows(SeriesRows window, TaskInput input, StageSolver solver, boolean hasDeterminant) {
         long firstRow = input.firstRowIndex();
         long windowStart = firstRow - input.historyRows().getRowCount();
         long endRow = windowStart + window.getRowCount();
         RowSource rows = new RowSource(window, windowStart);
-        StageSolver solver = new StageSolver();
         RangeEvaluation evaluation = phase == Phase.SEGMENTS
                 ? createEvaluation(rows, solver, findSegments(rows, windowStart, firstRow, endRow))
                 : createEvaluation(rows, solver, windowStart, phase == Phase.SEEDED ? windowStart : firstRow, endRow);
@@ -135,13 +138,13 @@ public record GapSolverTask(
         int stateSize = SolverModel.getStateSize(spec.order());
         return switch (phase) {
             case WHOLE, SEGMENTS ->
-                new TaskResult(evaluation.evaluate().result().encode(), List.of(EMPTY));
+                new TaskResult(evaluation.evaluate(hasDeterminant).result().encode(), List.of(EMPTY));
             case SEEDED -> {
-                Outcome whole = evaluation.evaluate();
+                Outcome whole = evaluation.evaluate(hasDeterminant);
                 SolverResult wholeResult = whole.result();
                 double[] endProjection = StateProjection.project(whole.endState());
                 Outcome history = createEvaluation(rows, solver, windowStart, windowStart, firstRow)
-                        .evaluate();
+                        .evaluate(hasDeterminant);
                 yield new TaskResult(
                         wholeResult.subtract(history.result()).encode(),
                         List.of(Doubles.concat(StateProjection.project(history.endState()), endProjection)));
@@ -155,7 +158,12 @@ public record GapSolverTask(
                 DoubleBuffer boundaries = DoubleBuffer.wrap(input.chunkInput());
                 Estimate start = Estimate.read(boundaries, stateSize);
                 QuadraticForm later = QuadraticForm.read(boundaries, stateSize);
-                yield new TaskResult(evaluation.evaluate(start, later).result().encode(), List.of(EMPTY));
+                yield new TaskResult(
+                        evaluation
+                                .evaluate(start, later, hasDeterminant)
+                                .result()
+                                .encode(),
+                        List.of(EMPTY));
             }
         };
     }

@@ -46,18 +46,18 @@ final class RangeEvaluation {
             EstimatorVersion version) {
         Extent extent = new Extent(0, 0, series.getRowCount(), false);
         return new RangeEvaluation(spec, lags, coefficients, new RowSource(series), extent, solver, version)
-                .evaluate()
+                .evaluate(true)
                 .result();
     }
 
-    /** Evaluates rows that continue no segment, without regard to later rows. */
-    Outcome evaluate() {
-        return evaluate(Estimate.EMPTY, QuadraticForm.createZero(getEndSize()));
+    /** Evaluates rows that continue no segment, without regard to later rows. See {@link SolverSums#hasDeterminant}. */
+    Outcome evaluate(boolean hasDeterminant) {
+        return evaluate(Estimate.EMPTY, QuadraticForm.createZero(getEndSize()), hasDeterminant);
     }
 
     /** See {@link StageSolver#solve}. {@code start} and {@code later} are ignored where no segment crosses the range's edge. */
-    Outcome evaluate(Estimate start, QuadraticForm later) {
-        SolverSums sums = new SolverSums(responses.model().getStateSize(), true);
+    Outcome evaluate(Estimate start, QuadraticForm later, boolean hasDeterminant) {
+        SolverSums sums = new SolverSums(responses.model().getStateSize(), hasDeterminant);
         Estimate endState = getStartSize() == 0 ? Estimate.EMPTY : start;
         // Segments are independent, so each is solved while its rows are in the cache.
         for (int first = 0, end = 1; first < stages.size(); end++) {
@@ -68,7 +68,9 @@ final class RangeEvaluation {
                 first = end;
             }
         }
-        responses.propagateAdjoints(sums.logDeterminantGradient);
+        if (hasDeterminant) {
+            responses.propagateAdjoints(sums.logDeterminantGradient);
+        }
         LikelihoodSums likelihoodSums = new LikelihoodSums(
                 sums.sse,
                 sums.logDeterminant,

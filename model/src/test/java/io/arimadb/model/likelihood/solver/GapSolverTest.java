@@ -3,12 +3,14 @@ package io.arimadb.model.likelihood.solver;
 import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.Neighborhood;
 import io.arimadb.model.likelihood.filter.FilterCase;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.series.ChunkOperations;
@@ -22,6 +24,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.numbers.core.DD;
+import org.hipparchus.util.MathArrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -221,6 +225,41 @@ class GapSolverTest {
         assertSumsMatch(results.getLast().sums(), runFilter(testCase), TOLERANCE);
     }
 
+    /** The series has a stationary start, a long gap, and more chunks than the sample of log determinants. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"(1,0,1)(0,1,1)[12] | 0.7 0.3 -0.4", "(1,0,1)(1,0,1)[4] | 0.7 0.3 0.5 -0.6 30"})
+    void neighborhoodHasTheGradientsOfItsPoints(String order, String coefficients) {
+        FilterCase testCase = FilterCase.simulate(order, coefficients, 48_000)
+                .withGaps(0.01, 3)
+                .withGap(20_000, 400)
+                .withStationaryStart(true);
+        GapSolver solver = GapSolver.createChunked(
+                LocalSeries.of(testCase.getRows(), 64),
+                testCase.spec(),
+                UndeterminedLags.NONE,
+                FitOptions.DEFAULT,
+                PassListener.NONE);
+        double[] moved = Arrays.stream(testCase.coefficients())
+                .map(value -> value + 1e-4)
+                .toArray();
+        LikelihoodSums center = solver.evaluate(testCase.coefficients());
+        LikelihoodSums expected = solver.evaluate(moved).subtract(center);
+
+        Neighborhood neighborhood = solver.evaluateNeighborhood(
+                        DoubleDoubles.fromDoubles(testCase.coefficients()),
+                        List.<DD[]>of(DoubleDoubles.fromDoubles(moved)))
+                .orElseThrow();
+
+        LikelihoodSums actual = neighborhood.neighbors().getFirst().subtract(center);
+        assertThat(neighborhood.center()).usingRecursiveComparison().isEqualTo(center);
+        assertThat(computeRelativeDistance(actual.sseGradient(), expected.sseGradient()))
+                .isLessThan(1e-8);
+        assertThat(computeRelativeDistance(actual.logDeterminantGradient(), expected.logDeterminantGradient()))
+                .isBetween(1e-7, 0.05);
+    }
+
     @Test
     void levelOfADifferencedSeriesDoesNotChangeTheSums() {
         FilterCase gapped = FilterCase.simulate(AIRLINE, "-0.4 -0.6", 2000).withMixedGaps();
@@ -390,6 +429,12 @@ class GapSolverTest {
                         solver,
                         EstimatorVersion.LATEST)
                 .sums();
+    }
+
+    private static double computeRelativeDistance(DD[] actual, DD[] expected) {
+        double[] expectedParts = DoubleDoubles.getHighParts(expected);
+        return MathArrays.distance(DoubleDoubles.getHighParts(actual), expectedParts)
+                / MathArrays.safeNorm(expectedParts);
     }
 
     private static LikelihoodSums solveChunks(
