@@ -7,16 +7,15 @@ import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.Order;
 import io.arimadb.model.kernel.DifferencedChunk;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.filter.HessianSweep.Signal;
-import io.arimadb.model.likelihood.filter.WindowLayout.Range;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -69,17 +68,27 @@ final class ChunkHessian {
         return rowCount / LANE_COUNT >= getSeedLength(overlapLength);
     }
 
-    /** Returns the doubles that an instance holds, besides those of the solver and a {@link DifferencedBlock}. */
-    static long estimateDoubleCount(int rowCount, int historyLength, int missingCount) {
+    /** Returns the doubles that an instance holds, besides those of {@link #estimateSharedDoubleCount}. */
+    static long estimateDoubleCount(Order order, int rowCount, int historyLength, int missingCount) {
+        int totalCount = missingCount + Math.min(missingCount, historyLength);
         return HessianSweep.estimateDoubleCount(rowCount / LANE_COUNT + historyLength)
                 + HessianSweep.estimateDoubleCount(historyLength)
-                + (WIDTH + 2L) * (missingCount + Math.min(missingCount, historyLength))
-                + 2L * historyLength;
+                + CorrectedRows.estimateDoubleCount(totalCount, order.getDifferencingLag())
+                + (WIDTH + 2L) * totalCount
+                + historyLength;
+    }
+
+    /** Returns the doubles that {@link #computeAll} needs for one instance at a time, besides those of the solver. */
+    static long estimateSharedDoubleCount(Order order, int historyLength, int missingCount) {
+        return HessianSweep.SIGNAL_ARRAY_LENGTH
+                + DifferencedBlock.estimateDoubleCount()
+                + 2 * CorrectedRows.estimateDoubleCount(missingCount, order.getDifferencingLag())
+                + historyLength;
     }
 
     /** Completes {@code hessians}, which have the same chunk and all their windows. Those with the same differenced rows share their reads. */
     static void computeAll(List<ChunkHessian> hessians, SolverBuffers buffers) {
-        double[] signals = HessianSweep.createSignals();
+        double[] signals = new double[HessianSweep.SIGNAL_ARRAY_LENGTH];
         for (List<ChunkHessian> group : Multimaps.asMap(Multimaps.index(hessians, ChunkHessian::listLagRows))
                 .values()) {
             int rowCount = group.getFirst().chunk.getRowCount();
@@ -135,13 +144,7 @@ final class ChunkHessian {
         double[] history = createDifferences().readRows(firstRow, -firstRow);
         ScoreDerivatives terms = new ScoreDerivatives(p, q, differencing, integratedAr);
         return windows.stream()
-                .map(window -> new CorrectedRows(
-                        block,
-                        history,
-                        differencing,
-                        new Range(firstRow, window.getRange().endRow(), OptionalLong.empty()),
-                        window.layout().missingRows,
-                        window.corrections()))
+                .map(window -> new CorrectedRows(block, history, differencing, window))
                 .map(rows -> new HessianSweep(model, rows, terms, seedLength, signals))
                 .toList();
     }
@@ -174,12 +177,12 @@ final class ChunkHessian {
     /** Returns half of {@code F_tt} for the coefficients {@code i} and {@code j}, which is not above it. */
     private double computeDirectTerm(HessianSweep sweep, int i, int j) {
         if (j == p + q) {
-            return meanGain * meanGain * (sweep.rows.range.endRow() - sweep.rows.range.firstRow());
+            return meanGain * meanGain * sweep.rows.rowCount;
         }
         Signal right = getSignal(j);
         if (i == p + q) {
             return meanGain * sweep.sumSignal(right, getLag(j))
-                    + (j < p ? 1 : meanGain) * maGain * sweep.sumResiduals();
+                    + (j < p ? 1 : meanGain) * maGain * sweep.sumSignal(Signal.U, 0);
         }
         double product = getSignal(i) == right
                 ? sweep.sumProducts(right, getLag(j), right, getLag(i))
@@ -191,13 +194,15 @@ final class ChunkHessian {
 
     /** Adds the mean's column to the {@link ScoreDerivatives}, and the last forward values, which the longest lags have pushed out of the range. */
     private void completeMixedDerivatives(HessianSweep sweep, double[] response, double[] mixed) {
-        CorrectedRows rows = sweep.rows;
+        SolvedWindow window = sweep.rows.window;
+        int endRow = window.getRange().endRow();
+        int firstIndex = window.findMissingIndex(endRow - sweep.rows.rowCount);
         double[] responseSums = response.clone();
         for (int i = 1; i < responseSums.length; i++) {
             responseSums[i] += responseSums[i - 1];
         }
-        for (int index = mixed.length / WIDTH - 1; index >= rows.getMissingIndex(0, 0); index--) {
-            int distance = rows.range.endRow() - rows.missingRows[index];
+        for (int index = mixed.length / WIDTH - 1; index >= firstIndex; index--) {
+            int distance = endRow - window.layout().missingRows[index];
             if (model.hasMean()) {
                 mixed[index * WIDTH + p + q] = meanGain * responseSums[Math.min(distance, seedLength) - 1];
             } else if (distance > seedLength) {

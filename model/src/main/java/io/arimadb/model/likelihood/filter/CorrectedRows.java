@@ -3,69 +3,86 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import com.google.common.primitives.ImmutableIntArray;
-import io.arimadb.model.likelihood.filter.WindowLayout.Range;
 import java.util.Arrays;
 
 /**
- * The differenced rows of a range with the corrections of its missing rows, in tiles of consecutive steps. The range starts in the history and ends with
- * it or with the chunk. The lanes are those of a {@link WindowLayout}: only the first has negative steps, and only the last has the remaining rows.
+ * The differenced rows of a {@link SolvedWindow} with its corrections, in tiles of consecutive steps. They start in the history, and end with it or with the
+ * chunk. Only the first lane has negative steps, and only the last has the chunk's remaining rows. A <i>term</i> is what the corrections add to one
+ * differenced row. Not thread-safe.
  */
 final class CorrectedRows {
-    /** Keeps the signals of a {@link HessianSweep} near the size of the L1 cache. */
+    /** Shorter tiles cost more in checkpoints than they save in the L1 cache. */
     static final int TILE_LENGTH = 256;
 
     final DifferencedBlock block;
-    final Range range;
-    final int[] missingRows;
-    /** 0 if the range ends with the history. */
+    final SolvedWindow window;
+    final int rowCount;
+    /** 0 if the rows end with the history. */
     final int laneLength;
 
     private final double[] history;
-    private final double[] differencing;
-    private final double[] corrections;
     /** The first step of each tile, and the end of the last. */
     private final int[] steps;
-    /** For each element of {@link #steps} and each lane, the index of the first missing row from there on. */
+    /** The first term of each tile, and the end of the last. */
+    private final int[] firstTerms;
+
+    // For each term, its index among the elements of its tile, its value, and the index of its row among the missing ones, or -1.
+    private final int[] elements;
+    private final double[] terms;
     private final int[] missingIndexes;
 
     /**
-     * @param history the differenced rows from the first of {@code range} up to the chunk
+     * @param history the last differenced rows before the chunk, from which on the window counts
      * @param differencing the coefficients of the differencing polynomial
-     * @param corrections one for each of {@code missingRows}
      */
-    CorrectedRows(
-            DifferencedBlock block,
-            double[] history,
-            double[] differencing,
-            Range range,
-            int[] missingRows,
-            double[] corrections) {
+    CorrectedRows(DifferencedBlock block, double[] history, double[] differencing, SolvedWindow window) {
         this.block = block;
         this.history = history;
-        this.differencing = differencing;
-        this.range = range;
-        this.missingRows = missingRows;
-        this.corrections = corrections;
-        laneLength = range.endRow() / LANE_COUNT;
-        ImmutableIntArray.Builder cuts = ImmutableIntArray.builder();
-        int step = range.firstRow();
-        for (int end : new int[] {0, laneLength, DifferencedBlock.getEndStep(range.endRow())}) {
-            for (; step < end; step = Math.min(end, (Math.floorDiv(step, TILE_LENGTH) + 1) * TILE_LENGTH)) {
-                cuts.add(step);
-            }
-        }
-        steps = cuts.add(step).build().toArray();
-        missingIndexes = new int[steps.length * LANE_COUNT];
-        for (int lane = 0, index = 0; lane < LANE_COUNT; lane++) {
-            for (int tile = 0; tile < steps.length; tile++) {
-                int row = lane * laneLength
-                        + Math.clamp(steps[tile], lane == 0 ? steps[0] : 0, lane == LANE_COUNT - 1 ? step : laneLength);
-                while (index < missingRows.length && missingRows[index] < row) {
-                    index++;
+        this.window = window;
+        int endRow = window.getRange().endRow();
+        rowCount = history.length + endRow;
+        laneLength = endRow / LANE_COUNT;
+        steps = listSteps(-history.length, 0, laneLength, DifferencedBlock.getEndStep(endRow));
+        Terms listed = new Terms(differencing, window, -history.length);
+        firstTerms = new int[steps.length];
+        elements = new int[listed.count];
+        terms = new double[listed.count];
+        missingIndexes = new int[listed.count];
+        sortTerms(listed);
+    }
+
+    /** The terms in the order of their rows. */
+    private static final class Terms {
+        final int[] rows;
+        final double[] values;
+        final int[] missingIndexes;
+        int count;
+
+        Terms(double[] differencing, SolvedWindow window, int firstRow) {
+            int[] missingRows = window.layout().missingRows;
+            double[] corrections = window.corrections();
+            int endRow = window.getRange().endRow();
+            rows = new int[corrections.length * differencing.length];
+            values = new double[rows.length];
+            missingIndexes = new int[rows.length];
+            Arrays.fill(missingIndexes, -1);
+            for (int index = window.findMissingIndex(firstRow); index < corrections.length; index++) {
+                int row = missingRows[index];
+                // The last terms have consecutive rows, which may include this one.
+                int first = count == 0 ? 0 : count - Math.max(0, rows[count - 1] + 1 - row);
+                missingIndexes[first] = index;
+                count = first + Math.min(differencing.length, endRow - row);
+                for (int lag = 0; first + lag < count; lag++) {
+                    rows[first + lag] = row + lag;
+                    values[first + lag] += differencing[lag] * corrections[index];
                 }
-                missingIndexes[tile * LANE_COUNT + lane] = index;
             }
         }
+    }
+
+    /** Returns the doubles that an instance holds for {@code missingCount} rows that are differenced over {@code lag} rows. */
+    static long estimateDoubleCount(int missingCount, int lag) {
+        return 2L * missingCount * (lag + 1);
     }
 
     int getTileCount() {
@@ -87,48 +104,84 @@ final class CorrectedRows {
         return index >= 0 ? index : ~index;
     }
 
-    /** Returns the index of the first missing row of {@code lane} in {@code tile}, which may be the tile count, or after it. */
-    int getMissingIndex(int lane, int tile) {
-        return missingIndexes[tile * LANE_COUNT + lane];
+    /** {@code tile} may be the tile count. */
+    int getFirstTerm(int tile) {
+        return firstTerms[tile];
     }
 
-    /** Returns the index of {@code row}, which is in {@code lane}, among the elements of {@code tile}. */
-    int getElement(int tile, int lane, int row) {
-        return (row - lane * laneLength - steps[tile]) * LANE_COUNT + lane;
+    /** Returns the index of the row of {@code term} among the elements of its tile. */
+    int getElement(int term) {
+        return elements[term];
     }
 
-    /** Returns the index of {@code tile} in the values of the block, which the caller must restore. A lane without rows there has {@code filler}. */
+    /** Returns the index of the row of {@code term} among the missing rows, or -1 for a reading. */
+    int getMissingIndex(int term) {
+        return missingIndexes[term];
+    }
+
+    /** Returns the index of {@code tile} in the values of the block, until {@link #releaseTile}. A lane without rows there has {@code filler}. */
     int loadTile(int tile, double filler) {
-        int firstStep = steps[tile];
-        boolean hasAllLanes = firstStep >= 0 && firstStep < laneLength;
-        int firstIndex = hasAllLanes ? block.loadStep(firstStep) : DifferencedBlock.SPARE_INDEX;
-        int firstLane = firstStep < laneLength ? 0 : LANE_COUNT - 1;
-        if (!hasAllLanes) {
-            Arrays.fill(block.values, firstIndex, block.values.length, filler);
-            for (int step = firstStep; step < steps[tile + 1]; step++) {
-                block.values[firstIndex + (step - firstStep) * LANE_COUNT + firstLane] =
-                        step < 0 ? history[step - steps[0]] : block.values[block.loadStep(step) + firstLane];
+        int firstIndex = DifferencedBlock.SPARE_INDEX;
+        double[] values = block.values;
+        if (steps[tile] >= 0 && steps[tile] < laneLength) {
+            firstIndex = block.loadStep(steps[tile]);
+        } else {
+            Arrays.fill(values, firstIndex, values.length, filler);
+            for (int step = steps[tile], index = firstIndex; step < steps[tile + 1]; step++, index += LANE_COUNT) {
+                if (step < 0) {
+                    values[index] = history[history.length + step];
+                } else {
+                    values[index + LANE_COUNT - 1] = values[block.loadStep(step) + LANE_COUNT - 1];
+                }
             }
         }
-        for (int lane = firstLane; lane < (firstStep < 0 ? 1 : LANE_COUNT); lane++) {
-            // The differences also have the corrections of the last rows before the tile.
-            int index = getMissingIndex(lane, tile);
-            int minRow = lane * laneLength + firstStep + 1 - differencing.length;
-            while (index > missingIndexes[0] && missingRows[index - 1] >= minRow) {
-                index--;
-            }
-            for (; index < getMissingIndex(lane, tile + 1); index++) {
-                addCorrection(tile, getElement(tile, lane, missingRows[index]), corrections[index], firstIndex);
-            }
+        for (int first = firstTerms[tile], term = first; term < firstTerms[tile + 1]; term++) {
+            block.savedValues[term - first] = values[firstIndex + elements[term]];
+            values[firstIndex + elements[term]] += terms[term];
         }
         return firstIndex;
     }
 
-    private void addCorrection(int tile, int firstElement, double correction, int firstIndex) {
-        for (int lag = 0, element = firstElement; lag < differencing.length; lag++, element += LANE_COUNT) {
-            if (element >= 0 && element < getStepCount(tile) * LANE_COUNT) {
-                block.addTerm(firstIndex + element, differencing[lag] * correction);
+    /** Removes the terms from the block, which has {@code tile} at {@code firstIndex}. */
+    void releaseTile(int tile, int firstIndex) {
+        for (int first = firstTerms[tile], term = first; term < firstTerms[tile + 1]; term++) {
+            block.values[firstIndex + elements[term]] = block.savedValues[term - first];
+        }
+    }
+
+    /** Cuts the steps from {@code firstStep} on at each of {@code ends}, and at the multiples of the tile length. */
+    private static int[] listSteps(int firstStep, int... ends) {
+        ImmutableIntArray.Builder cuts = ImmutableIntArray.builder();
+        int step = firstStep;
+        for (int end : ends) {
+            for (; step < end; step = Math.min(end, (Math.floorDiv(step, TILE_LENGTH) + 1) * TILE_LENGTH)) {
+                cuts.add(step);
             }
+        }
+        return cuts.add(step).build().toArray();
+    }
+
+    /** A counting sort by tile. It replaces the rows of {@code listed} by their elements. */
+    private void sortTerms(Terms listed) {
+        int firstLaneTile = findTile(0);
+        int[] tiles = new int[listed.count];
+        for (int i = 0, lane = 0; i < listed.count; i++) {
+            while (lane < LANE_COUNT - 1 && listed.rows[i] >= (lane + 1) * laneLength) {
+                lane++;
+            }
+            int step = listed.rows[i] - lane * laneLength;
+            tiles[i] = step < laneLength ? firstLaneTile + Math.floorDiv(step, TILE_LENGTH) : findTile(step + 1) - 1;
+            listed.rows[i] = (step - steps[tiles[i]]) * LANE_COUNT + lane;
+            firstTerms[tiles[i]]++;
+        }
+        for (int tile = 1; tile < firstTerms.length; tile++) {
+            firstTerms[tile] += firstTerms[tile - 1];
+        }
+        for (int i = listed.count - 1; i >= 0; i--) {
+            int term = --firstTerms[tiles[i]];
+            elements[term] = listed.rows[i];
+            terms[term] = listed.values[i];
+            missingIndexes[term] = listed.missingIndexes[i];
         }
     }
 }

@@ -18,14 +18,12 @@ final class DifferencedBlock {
     private static final int TILE_ELEMENT_COUNT = CorrectedRows.TILE_LENGTH * LANE_COUNT;
 
     final double[] values = new double[SPARE_INDEX + TILE_ELEMENT_COUNT];
+    /** Has room for the values that a sweep changes. */
+    final double[] savedValues = new double[TILE_ELEMENT_COUNT];
+
     private final DifferencedChunk differences;
     private final int endStep;
     private int firstStep = -1;
-
-    // The undo log. An element of a tile has a term from its own row and from each of its lags.
-    private final int[] changedIndexes = new int[TILE_ELEMENT_COUNT * PaddedMatrices.WIDTH];
-    private final double[] oldValues = new double[changedIndexes.length];
-    private int changeCount;
 
     DifferencedBlock(DifferencedChunk differences, int rowCount) {
         this.differences = differences;
@@ -33,7 +31,7 @@ final class DifferencedBlock {
     }
 
     static long estimateDoubleCount() {
-        return SPARE_INDEX + 2L * TILE_ELEMENT_COUNT * PaddedMatrices.WIDTH;
+        return SPARE_INDEX + 2L * TILE_ELEMENT_COUNT;
     }
 
     /** The last lane continues with the chunk's remaining rows. */
@@ -48,18 +46,5 @@ final class DifferencedBlock {
             differences.readSteps(firstStep, Math.min(LENGTH, endStep - firstStep), values);
         }
         return (step - firstStep) * LANE_COUNT;
-    }
-
-    /** Adds {@code term} to the value at {@code index}, until {@link #restoreValues}. */
-    void addTerm(int index, double term) {
-        changedIndexes[changeCount] = index;
-        oldValues[changeCount++] = values[index];
-        values[index] += term;
-    }
-
-    void restoreValues() {
-        while (changeCount > 0) {
-            values[changedIndexes[--changeCount]] = oldValues[changeCount];
-        }
     }
 }

@@ -153,7 +153,7 @@ final class HessianLoops {
                 odd = DoubleVector.broadcast(SPECIES, signals[element + offsets[i + 1]])
                         .fma(DoubleVector.fromArray(SPECIES, weights, (i + 1) * LANE_COUNT + column), odd);
             }
-            even.add(odd).intoArray(target, targetIndex + column);
+            DoubleVector.broadcast(SPECIES, 1).fma(even, odd).intoArray(target, targetIndex + column);
         }
     }
 }

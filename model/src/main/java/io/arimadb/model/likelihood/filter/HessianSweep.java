@@ -55,7 +55,11 @@ final class HessianSweep {
         }
     }
 
-    private static final List<Signal> FORWARD_SIGNALS = List.of(Signal.Y, Signal.Z);
+    static final int SIGNAL_ARRAY_LENGTH = Signal.values().length * SIGNAL_LENGTH;
+
+    /** Those whose sums a mean needs. The first has the residuals then. */
+    private static final List<Signal> SUMMED_SIGNALS = List.of(Signal.U, Signal.Y, Signal.Z);
+
     private static final List<Signal> BACKWARD_SIGNALS =
             List.of(Signal.U, Signal.FILTERED_U, Signal.FILTERED_Y, Signal.FILTERED_Z);
 
@@ -64,6 +68,10 @@ final class HessianSweep {
 
     final CorrectedRows rows;
     private final int seedLength;
+
+    /** The state after a tile depends only on this many of its steps. */
+    private final int memoryLength;
+
     private final int[] scoreOffsets;
     private final double[] scoreWeights;
     private final double[] scoreDerivatives;
@@ -83,16 +91,16 @@ final class HessianSweep {
     private final List<Products> products = new ArrayList<>();
 
     private final double[] productSums;
-    /** Shared with the sweeps that advance together, so that it stays in the L1 cache. */
+    /** Shared with the sweeps that advance together, so that it stays in the cache. */
     private final double[] signals;
 
     /** While other sweeps run, the first steps of the {@link #BACKWARD_SIGNALS} in the last tile. */
     private final double[] leads = new double[BACKWARD_SIGNALS.size() * LEAD_LENGTH];
 
-    /** For each tile and for the end, the steps before it of the {@link #FORWARD_SIGNALS}. */
+    /** For each tile and for the end, the steps before it of {@code y} and {@code z}. */
     private final double[] checkpoints;
 
-    /** With a mean, the sums of each element of a tile of the residuals, {@code y} and {@code z}. */
+    /** With a mean, the sums of each element of a tile of the {@link #SUMMED_SIGNALS}. */
     private final double[] elementSums;
 
     /** The checkpoint or the {@link #leads} with which the lanes arrive at their neighbors. */
@@ -103,7 +111,7 @@ final class HessianSweep {
 
     /**
      * @param seedLength the steps after which the filters have forgotten their states; at most the length of a lane
-     * @param signals from {@link #createSignals}
+     * @param signals has {@link #SIGNAL_ARRAY_LENGTH} elements
      */
     HessianSweep(ExpandedModel model, CorrectedRows rows, ScoreDerivatives terms, int seedLength, double[] signals) {
         this.signals = signals;
@@ -111,7 +119,8 @@ final class HessianSweep {
         this.seedLength = seedLength;
         scoreOffsets = terms.getOffsets();
         scoreWeights = terms.getWeights();
-        scoreDerivatives = new double[rows.getMissingIndex(LANE_COUNT - 1, rows.getTileCount()) * PaddedMatrices.WIDTH];
+        scoreDerivatives = new double[rows.window.corrections().length * PaddedMatrices.WIDTH];
+        memoryLength = LAG_STEP_COUNT + rows.window.basis().getDecayLength(TILE_LENGTH);
         firstLaneTile = rows.findTile(0);
         endLaneTile = rows.findTile(rows.laneLength);
         p = model.getOrder().getArLag();
@@ -131,15 +140,11 @@ final class HessianSweep {
         completePair();
         productSums = new double[products.size() * PRODUCT_LENGTH];
         checkpoints = new double[(rows.getTileCount() + 1) * CHECKPOINT_LENGTH];
-        elementSums = new double[hasMean ? 3 * TILE_LENGTH * LANE_COUNT : 0];
-    }
-
-    static double[] createSignals() {
-        return new double[Signal.values().length * SIGNAL_LENGTH];
+        elementSums = new double[hasMean ? SUMMED_SIGNALS.size() * TILE_LENGTH * LANE_COUNT : 0];
     }
 
     static long estimateDoubleCount(int stepCount) {
-        return 10L * SIGNAL_LENGTH + (stepCount / TILE_LENGTH + 5L) * (CHECKPOINT_LENGTH + LANE_COUNT);
+        return 4L * SIGNAL_LENGTH + (stepCount / TILE_LENGTH + 5L) * (CHECKPOINT_LENGTH + LANE_COUNT);
     }
 
     /** Runs both sweeps of each of {@code sweeps}, whose rows share a {@link DifferencedBlock} and end at or before {@code endStep}. */
@@ -185,15 +190,10 @@ final class HessianSweep {
         return sum;
     }
 
-    /** Returns the sum of the residuals. Requires a mean. */
-    double sumResiduals() {
-        return sumElements(elementSums, 0, TILE_LENGTH * LANE_COUNT);
-    }
-
-    /** Returns the sum over the range of a forward {@code signal} at {@code lag}. Requires a mean. */
+    /** Returns the sum over the range of one of the {@link #SUMMED_SIGNALS} at {@code lag}. Requires a mean. */
     double sumSignal(Signal signal, int lag) {
         int length = TILE_LENGTH * LANE_COUNT;
-        double sum = sumElements(elementSums, (1 + FORWARD_SIGNALS.indexOf(signal)) * length, length);
+        double sum = sumElements(elementSums, SUMMED_SIGNALS.indexOf(signal) * length, length);
         for (int i = 1; i <= lag; i++) {
             sum -= getLastValue(signal, i);
         }
@@ -270,9 +270,7 @@ final class HessianSweep {
                 loadLeads();
             }
             filterTile(--nextTile, true);
-            for (int lane = 0; lane < LANE_COUNT; lane++) {
-                combineSignals(nextTile, lane);
-            }
+            combineSignals(nextTile);
         }
         storeLeads();
     }
@@ -290,23 +288,25 @@ final class HessianSweep {
         }
     }
 
-    private void combineSignals(int tile, int lane) {
-        for (int index = rows.getMissingIndex(lane, tile); index < rows.getMissingIndex(lane, tile + 1); index++) {
-            HessianLoops.combineRows(
-                    signals,
-                    rows.getElement(tile, lane, rows.missingRows[index]),
-                    scoreOffsets,
-                    scoreWeights,
-                    scoreDerivatives,
-                    index * PaddedMatrices.WIDTH);
+    private void combineSignals(int tile) {
+        for (int term = rows.getFirstTerm(tile); term < rows.getFirstTerm(tile + 1); term++) {
+            int index = rows.getMissingIndex(term);
+            if (index >= 0) {
+                HessianLoops.combineRows(
+                        signals,
+                        rows.getElement(term),
+                        scoreOffsets,
+                        scoreWeights,
+                        scoreDerivatives,
+                        index * PaddedMatrices.WIDTH);
+            }
         }
     }
 
     /** Writes the checkpoint after {@code tile}. */
     private void computeCheckpoint(int tile) {
         int stepCount = rows.getStepCount(tile);
-        // Without MA terms, the state is the last rows.
-        filterForward(tile, q == 0 ? Math.max(0, stepCount - LAG_STEP_COUNT) : 0);
+        filterForward(tile, Math.max(0, stepCount - memoryLength));
         int firstIndex = (tile + 1) * CHECKPOINT_LENGTH;
         System.arraycopy(signals, Signal.Y.getIndex(stepCount - LAG_STEP_COUNT), checkpoints, firstIndex, LAG_LENGTH);
         System.arraycopy(
@@ -327,21 +327,21 @@ final class HessianSweep {
                 signals,
                 Signal.Z.getIndex(firstStep - LAG_STEP_COUNT),
                 LAG_LENGTH);
-        int rowIndex = rows.loadTile(tile, mean) + firstStep * LANE_COUNT;
+        int tileIndex = rows.loadTile(tile, mean);
         for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
             HessianLoops.filterForward(
                     arWeights,
                     maWeights,
                     mean,
                     rows.block.values,
-                    rowIndex + lane,
+                    tileIndex + firstStep * LANE_COUNT + lane,
                     signals,
                     Signal.U.getIndex(firstStep) + lane,
                     Signal.Y.getIndex(firstStep) + lane,
                     Signal.Z.getIndex(firstStep) + lane,
                     rows.getStepCount(tile) - firstStep);
         }
-        rows.block.restoreValues();
+        rows.releaseTile(tile, tileIndex);
     }
 
     /** Computes all signals of the tile before the one that they have now. */
@@ -353,14 +353,13 @@ final class HessianSweep {
         }
         filterForward(tile, 0);
         if (addsSums && hasMean) {
-            List<Signal> summed = List.of(Signal.U, Signal.Y, Signal.Z);
-            for (int i = 0; i < summed.size(); i++) {
+            for (int i = 0; i < SUMMED_SIGNALS.size(); i++) {
                 VectorLoops.addMultiple(
                         elementSums,
                         i * TILE_LENGTH * LANE_COUNT,
                         1,
                         signals,
-                        summed.get(i).getIndex(0),
+                        SUMMED_SIGNALS.get(i).getIndex(0),
                         stepCount * LANE_COUNT);
             }
         }

@@ -72,7 +72,7 @@ final class NeighborhoodPass {
     long estimateDoubleCount() {
         return hessian == null
                 ? 0
-                : ChunkHessian.estimateDoubleCount(chunk.getRowCount(), filter.historyLength(), missingCount);
+                : ChunkHessian.estimateDoubleCount(filter.spec().order(), chunk.getRowCount(), filter.historyLength(), missingCount);
     }
 
     private double[] computeSums(Map<Request, Result> results, SolverBuffers buffers) {

@@ -127,10 +127,10 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
 
     private long estimateHeldDoubleCount(int rowCount) {
         int maxMissingCount = SparseBatch.getMaxMissingCount(rowCount) + historyLength();
-        return DifferencedBlock.estimateDoubleCount()
+        return ChunkHessian.estimateSharedDoubleCount(filter.spec().order(), historyLength(), maxMissingCount)
                 + Math.max(
                         (long) HELD_DOUBLES_PER_ROW * rowCount,
-                        ChunkHessian.estimateDoubleCount(rowCount, historyLength(), maxMissingCount));
+                        ChunkHessian.estimateDoubleCount(filter.spec().order(), rowCount, historyLength(), maxMissingCount));
     }
 
     int getCenterSumCount() {

@@ -4,6 +4,7 @@ import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.filter.WindowLayout.Range;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
 
@@ -16,6 +17,12 @@ import org.apache.commons.numbers.core.DD;
 record SolvedWindow(int sign, WindowLayout layout, ResidualBasis basis, double[] corrections) {
     Range getRange() {
         return layout.ranges.getFirst();
+    }
+
+    /** Returns the index of the first missing row from {@code row} on. */
+    int findMissingIndex(int row) {
+        int index = Arrays.binarySearch(layout.missingRows, row);
+        return index >= 0 ? index : ~index;
     }
 
     /** Returns the gradient of the log determinant of a chunk's {@code windows} at another {@code model}, which has {@code basis}. It reads no value. */
