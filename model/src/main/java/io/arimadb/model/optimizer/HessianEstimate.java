@@ -29,6 +29,20 @@ record HessianEstimate(DD[][] hessian, DD @Nullable [][] filledHessian, double p
                 .toArray(DD[][]::new);
     }
 
+    /** Returns the norm of the eigenvalues of {@code reference^-1 (other - reference)}. They are real if {@code reference} is positive definite. */
+    static double compareHessians(DD[][] reference, DD[][] other) {
+        DD[][] inverse = DoubleDoubles.invertMatrix(reference);
+        DD[][] ratio = new DD[reference.length][];
+        Arrays.setAll(ratio, i -> multiply(inverse, subtractVectors(other[i], reference[i])));
+        DD trace = DD.ZERO;
+        for (int i = 0; i < ratio.length; i++) {
+            for (int j = 0; j < ratio.length; j++) {
+                trace = trace.add(ratio[i][j].multiply(ratio[j][i]));
+            }
+        }
+        return Math.sqrt(Math.abs(trace.hi()));
+    }
+
     /** Returns the estimate at the end of {@code step}, over which the gradient has changed by {@code change}. */
     HessianEstimate advance(DD[] step, DD[] change, DD @Nullable [][] nextFilledHessian) {
         if (filledHessian == null || nextFilledHessian == null) {

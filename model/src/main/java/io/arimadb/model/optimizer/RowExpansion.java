@@ -52,28 +52,18 @@ record RowExpansion(LikelihoodSums sums, DD @Nullable [][] hessian) {
             return null;
         }
         DifferenceHessian.Result result = computeHessian(differences, neighborhood.center(), neighborhood.neighbors());
-        Cholesky factorization = new Cholesky(result.hessian(), 0);
-        if (!(result.asymmetry() <= DifferenceHessian.MAX_ASYMMETRY) || !factorization.isPositiveDefinite()) {
-            return null;
-        }
+        DD[][] hessian = result.hessian();
         DD[][] perturbed = computeHessian(differences, neighborhood.center(), neighborhood.perturbedNeighbors())
                 .hessian();
-        DD[][] inverse = DoubleDoubles.invertMatrix(result.hessian());
+        DD[][] inverse = DoubleDoubles.invertMatrix(hessian);
         double condition = 0;
-        double squaredError = 0;
-        DD[][] errors = new DD[inverse.length][];
-        for (int i = 0; i < inverse.length; i++) {
-            condition += inverse[i][i].hi() * result.hessian()[i][i].hi();
-            errors[i] = factorization.solveSystem(DoubleDoubles.subtractVectors(perturbed[i], result.hessian()[i]));
+        for (int i = 0; i < hessian.length; i++) {
+            condition += Math.abs(inverse[i][i].hi() * hessian[i][i].hi());
         }
-        // The trace of the square of the relative error is the sum of its squared eigenvalues.
-        for (int i = 0; i < errors.length; i++) {
-            for (int j = 0; j < errors.length; j++) {
-                squaredError += errors[i][j].hi() * errors[j][i].hi();
-            }
-        }
-        return condition <= MAX_CONDITION && squaredError <= MAX_EXTRAPOLATION_ERROR * MAX_EXTRAPOLATION_ERROR
-                ? result.hessian()
+        return result.asymmetry() <= DifferenceHessian.MAX_ASYMMETRY
+                        && condition <= MAX_CONDITION
+                        && HessianEstimate.compareHessians(hessian, perturbed) <= MAX_EXTRAPOLATION_ERROR
+                ? hessian
                 : null;
     }
 

@@ -56,20 +56,9 @@ public final class Surrogate {
 
     /** Returns the relative difference between two Hessians in the norm of the first, in which steep and flat directions count alike; infinite unless that is positive definite. */
     public static double compareHessians(Quadratic reference, Quadratic other) {
-        Cholesky factorization = new Cholesky(reference.preciseHessian(), 0);
-        if (!factorization.isPositiveDefinite()) {
-            return Double.POSITIVE_INFINITY;
-        }
-        DD[][] ratio = Arrays.stream(other.subtract(reference).preciseHessian())
-                .map(factorization::solveSystem)
-                .toArray(DD[][]::new);
-        DD sum = DD.ZERO;
-        for (int i = 0; i < ratio.length; i++) {
-            for (int j = 0; j < ratio.length; j++) {
-                sum = sum.add(ratio[i][j].multiply(ratio[j][i]));
-            }
-        }
-        return Math.sqrt(Math.abs(sum.hi()));
+        return new Cholesky(reference.preciseHessian(), 0).isPositiveDefinite()
+                ? HessianEstimate.compareHessians(reference.preciseHessian(), other.preciseHessian())
+                : Double.POSITIVE_INFINITY;
     }
 
     private static Quadratic scale(Quadratic expansion, DD factor) {

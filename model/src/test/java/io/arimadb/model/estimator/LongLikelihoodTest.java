@@ -14,6 +14,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.filter.NeighborhoodTask;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.StandardErrors;
@@ -36,27 +37,29 @@ class LongLikelihoodTest {
             integrateValues(simulateArma(ChunkBoundaries.DEFAULT_CHUNK_ROWS + 1000, 1, List.of(0.6), List.of(0.5)));
 
     private final List<FilterTask> tasks = new ArrayList<>();
+    private int neighborhoodCount;
 
     @ParameterizedTest
     @CsvSource({"1, 1", "100, 48", "1000, 1"})
-    void fewGapsNeedOneBatchOfDifferencesAndNoNestedOrder(int gapCount, int gapLength) {
+    void fewGapsNeedOneHessianAndNoNestedOrder(int gapCount, int gapLength) {
         assertMatchesDifferences(createSeries(removeRuns(VALUES, gapCount, gapLength, 1)));
 
         assertThat(tasks).allSatisfy(task -> assertThat(task.spec().order()).isEqualTo(ORDER));
-        assertThat(tasks).filteredOn(task -> task.candidates().size() == 1).hasSizeBetween(1, 4);
+        assertThat(tasks).filteredOn(task -> task.candidates().size() == 1).hasSizeLessThan(4);
         assertThat(tasks).filteredOn(task -> task.candidates().size() > 1).hasSize(1);
+        assertThat(neighborhoodCount).isOne();
     }
 
     /** The mean's direction is one that no step tests. */
     @Test
-    void severalChunksGiveTheHessianWithAnEvaluation() {
+    void hessianWithAMeanNeedsNoPassOfItsOwn() {
         Order order = Order.of(1, 0, 1);
-        double[] values = simulateArma(2 * VALUES.length, 1, List.of(0.6), List.of(0.5));
+        double[] values = simulateArma(VALUES.length, 1, List.of(0.6), List.of(0.5));
         double[] readings = removeRuns(TestSeries.rescaleValues(values, 1, 1000), values.length / 20, 1, 1);
 
-        assertMatchesDifferences(LocalSeries.of(GapRule.of(order).fillGaps(readings), 3), order);
+        assertMatchesDifferences(LocalSeries.of(GapRule.of(order).fillGaps(readings), 2), order);
 
-        assertThat(tasks).allSatisfy(task -> assertThat(task.candidates()).hasSize(1));
+        assertThat(tasks).filteredOn(task -> task.candidates().size() > 1).hasSize(neighborhoodCount);
     }
 
     /** No step moves the mean far, so the steps do not show that the filled series overstates its information. */
@@ -99,6 +102,9 @@ class LongLikelihoodTest {
         ChunkedSeries observed = new InterceptedSeries(series, (task, inputs) -> {
             if (task instanceof FilterTask filterTask) {
                 tasks.add(filterTask);
+            } else if (task instanceof NeighborhoodTask neighborhoodTask) {
+                tasks.add(neighborhoodTask.filter());
+                neighborhoodCount++;
             }
             return series.runTask(task, inputs);
         });

@@ -20,13 +20,15 @@ import org.apache.commons.numbers.core.DD;
 
 /**
  * The Hessian of a seeded chunk's SSE by the coefficients. A window's SSE is the minimum over the corrections {@code c} of the sum of squares {@code F}
- * of the corrected rows, so its Hessian by the coefficients {@code t} is {@code F_tt - F_tc F_cc^-1 F_ct}. See journal/analytic-hessian.md. Not thread-safe.
+ * of the corrected rows, so its Hessian by the coefficients {@code t} is {@code F_tt - F_tc F_cc^-1 F_ct}. It filters across long gaps, which {@link SegmentPatches} correct.
+ * See journal/analytic-hessian.md. Not thread-safe.
  */
 final class ChunkHessian {
     private final ExpandedModel model;
     private final ChunkValues chunk;
     private final TaskInput input;
     private final List<SolvedWindow> windows = new ArrayList<>();
+    private final int overlapLength;
     private final int seedLength;
     private final int p;
     private final int q;
@@ -49,6 +51,7 @@ final class ChunkHessian {
         this.model = model;
         this.chunk = chunk;
         this.input = input;
+        this.overlapLength = (int) Math.min(overlapLength, input.firstRowIndex());
         seedLength = getSeedLength(overlapLength);
         p = model.getOrder().getArLag();
         q = model.getOrder().getMaLag();
@@ -63,9 +66,9 @@ final class ChunkHessian {
                         .hi();
     }
 
-    /** Returns whether a chunk of {@code rowCount} rows has lanes that can seed each other. */
-    static boolean supportsChunk(int rowCount, int overlapLength) {
-        return rowCount / LANE_COUNT >= getSeedLength(overlapLength);
+    /** Returns the rows of the shortest chunk whose lanes can seed each other. */
+    static int getMinRowCount(int overlapLength) {
+        return LANE_COUNT * getSeedLength(overlapLength);
     }
 
     /** Returns the doubles that an instance holds, besides those of {@link #estimateSharedDoubleCount}. */
@@ -89,7 +92,7 @@ final class ChunkHessian {
     /** Completes {@code hessians}, which have the same chunk and all their windows. Those with the same differenced rows share their reads. */
     static void computeAll(List<ChunkHessian> hessians, SolverBuffers buffers) {
         double[] signals = new double[HessianSweep.SIGNAL_ARRAY_LENGTH];
-        for (List<ChunkHessian> group : Multimaps.asMap(Multimaps.index(hessians, ChunkHessian::listLagRows))
+        for (List<ChunkHessian> group : Multimaps.asMap(Multimaps.index(hessians, ChunkHessian::getDifferencesKey))
                 .values()) {
             int rowCount = group.getFirst().chunk.getRowCount();
             DifferencedBlock block = new DifferencedBlock(group.getFirst().createDifferences(), rowCount);
@@ -106,7 +109,10 @@ final class ChunkHessian {
 
     /** Takes the window of the chunk, and then that of its overlap. */
     void addWindow(SolvedWindow window) {
-        windows.add(window);
+        int[] longGapRows = MissingRows.findForSparseSolver(chunk, input.historyRows())
+                .orElseThrow()
+                .longGapRows();
+        windows.add(window.markLongGaps(getEndRow(window), longGapRows));
     }
 
     List<SolvedWindow> getWindows() {
@@ -129,10 +135,14 @@ final class ChunkHessian {
         return overlapLength / 2;
     }
 
-    /** Returns the rows of the history on which the chunk's differences depend. */
-    private List<Double> listLagRows() {
-        double[] history = input.history();
-        return Doubles.asList(history).subList(history.length + 1 - differencing.length, history.length);
+    /** Returns what the chunk's differences depend on: their lag and the last rows of the history. */
+    private List<?> getDifferencesKey() {
+        int lag = differencing.length - 1;
+        return List.of(lag, Doubles.asList(input.historyRows().sliceTail(lag).values()));
+    }
+
+    private int getEndRow(SolvedWindow window) {
+        return window.sign() > 0 ? chunk.getRowCount() : 0;
     }
 
     private DifferencedChunk createDifferences() {
@@ -142,16 +152,19 @@ final class ChunkHessian {
     private List<HessianSweep> createSweeps(DifferencedBlock block, double[] signals) {
         int firstRow = findFirstRow(windows.getLast());
         double[] history = createDifferences().readRows(firstRow, -firstRow);
+        int undefinedCount = (int) Math.max(0, differencing.length - 1 - (input.firstRowIndex() + firstRow));
         ScoreDerivatives terms = new ScoreDerivatives(p, q, differencing, integratedAr);
         return windows.stream()
-                .map(window -> new CorrectedRows(block, history, differencing, window))
+                .map(window ->
+                        new CorrectedRows(block, history, differencing, window, getEndRow(window), undefinedCount))
                 .map(rows -> new HessianSweep(model, rows, terms, seedLength, signals))
                 .toList();
     }
 
     /** Both windows have the same terms long before the chunk, so the sweeps omit those. A gap suspends the decay. */
     private int findFirstRow(SolvedWindow overlap) {
-        return Math.max(overlap.getRange().firstRow(), -seedLength - 2 * overlap.corrections().length);
+        int missingCount = overlap.corrections().length - overlap.findMissingIndex(-overlapLength);
+        return -Math.min(overlapLength, seedLength + 2 * missingCount);
     }
 
     private void addTerms(List<HessianSweep> sweeps, SolverBuffers buffers) {
@@ -164,7 +177,11 @@ final class ChunkHessian {
             double[] mixed = sweep.getScoreDerivatives();
             completeMixedDerivatives(sweep, response, mixed);
             // Later evaluations have overwritten the tape.
-            double[] explained = window.factorInformation(tables, buffers).computeExplainedProducts(mixed);
+            double[] explained = new double[WIDTH * WIDTH];
+            window.factorRanges(tables, buffers, filter -> {
+                double[] products = filter.computeExplainedProducts(mixed);
+                Arrays.setAll(explained, i -> explained[i] + products[i]);
+            });
             for (int i = 0; i < coefficientCount; i++) {
                 for (int j = 0; j <= i; j++) {
                     halfHessian[i * WIDTH + j] +=
@@ -177,7 +194,7 @@ final class ChunkHessian {
     /** Returns half of {@code F_tt} for the coefficients {@code i} and {@code j}, which is not above it. */
     private double computeDirectTerm(HessianSweep sweep, int i, int j) {
         if (j == p + q) {
-            return meanGain * meanGain * sweep.rows.rowCount;
+            return meanGain * meanGain * (sweep.rows.endRow - sweep.rows.firstRow);
         }
         Signal right = getSignal(j);
         if (i == p + q) {
@@ -195,14 +212,13 @@ final class ChunkHessian {
     /** Adds the mean's column to the {@link ScoreDerivatives}, and the last forward values, which the longest lags have pushed out of the range. */
     private void completeMixedDerivatives(HessianSweep sweep, double[] response, double[] mixed) {
         SolvedWindow window = sweep.rows.window;
-        int endRow = window.getRange().endRow();
-        int firstIndex = window.findMissingIndex(endRow - sweep.rows.rowCount);
+        int firstIndex = window.findMissingIndex(sweep.rows.firstRow);
         double[] responseSums = response.clone();
         for (int i = 1; i < responseSums.length; i++) {
             responseSums[i] += responseSums[i - 1];
         }
         for (int index = mixed.length / WIDTH - 1; index >= firstIndex; index--) {
-            int distance = endRow - window.layout().missingRows[index];
+            int distance = sweep.rows.endRow - window.layout().missingRows[index];
             if (model.hasMean()) {
                 mixed[index * WIDTH + p + q] = meanGain * responseSums[Math.min(distance, seedLength) - 1];
             } else if (distance > seedLength) {

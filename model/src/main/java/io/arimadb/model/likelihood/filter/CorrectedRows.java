@@ -8,15 +8,16 @@ import java.util.Arrays;
 /**
  * The differenced rows of a {@link SolvedWindow} with its corrections, in tiles of consecutive steps. They start in the history, and end with it or with the
  * chunk. Only the first lane has negative steps, and only the last has the chunk's remaining rows. A <i>term</i> is what the corrections add to one
- * differenced row. Not thread-safe.
+ * differenced row. It is NaN for a difference that has no meaning, because it reaches into a long gap or before the series. Not thread-safe.
  */
 final class CorrectedRows {
     /** Shorter tiles cost more in checkpoints than they save in the L1 cache. */
-    static final int TILE_LENGTH = 256;
+    static final int TILE_LENGTH = 512;
 
     final DifferencedBlock block;
     final SolvedWindow window;
-    final int rowCount;
+    final int firstRow;
+    final int endRow;
     /** 0 if the rows end with the history. */
     final int laneLength;
 
@@ -26,7 +27,8 @@ final class CorrectedRows {
     /** The first term of each tile, and the end of the last. */
     private final int[] firstTerms;
 
-    // For each term, its index among the elements of its tile, its value, and the index of its row among the missing ones, or -1.
+    // For each term, its index among the elements of its tile, its value, and the index of its row among the missing
+    // ones, or -1.
     private final int[] elements;
     private final double[] terms;
     private final int[] missingIndexes;
@@ -34,16 +36,24 @@ final class CorrectedRows {
     /**
      * @param history the last differenced rows before the chunk, from which on the window counts
      * @param differencing the coefficients of the differencing polynomial
+     * @param window has {@linkplain SolvedWindow#markLongGaps marked long gaps}
+     * @param undefinedCount the first differences, which reach before the series
      */
-    CorrectedRows(DifferencedBlock block, double[] history, double[] differencing, SolvedWindow window) {
+    CorrectedRows(
+            DifferencedBlock block,
+            double[] history,
+            double[] differencing,
+            SolvedWindow window,
+            int endRow,
+            int undefinedCount) {
         this.block = block;
         this.history = history;
         this.window = window;
-        int endRow = window.getRange().endRow();
-        rowCount = history.length + endRow;
+        this.endRow = endRow;
+        firstRow = -history.length;
         laneLength = endRow / LANE_COUNT;
-        steps = listSteps(-history.length, 0, laneLength, DifferencedBlock.getEndStep(endRow));
-        Terms listed = new Terms(differencing, window, -history.length);
+        steps = listSteps(firstRow, 0, laneLength, DifferencedBlock.getEndStep(endRow));
+        Terms listed = new Terms(differencing, undefinedCount);
         firstTerms = new int[steps.length];
         elements = new int[listed.count];
         terms = new double[listed.count];
@@ -52,20 +62,23 @@ final class CorrectedRows {
     }
 
     /** The terms in the order of their rows. */
-    private static final class Terms {
+    private final class Terms {
         final int[] rows;
         final double[] values;
         final int[] missingIndexes;
         int count;
 
-        Terms(double[] differencing, SolvedWindow window, int firstRow) {
+        Terms(double[] differencing, int undefinedCount) {
             int[] missingRows = window.layout().missingRows;
             double[] corrections = window.corrections();
-            int endRow = window.getRange().endRow();
-            rows = new int[corrections.length * differencing.length];
+            rows = new int[corrections.length * differencing.length + undefinedCount];
             values = new double[rows.length];
             missingIndexes = new int[rows.length];
             Arrays.fill(missingIndexes, -1);
+            for (; count < Math.min(undefinedCount, endRow - firstRow); count++) {
+                rows[count] = firstRow + count;
+                values[count] = Double.NaN;
+            }
             for (int index = window.findMissingIndex(firstRow); index < corrections.length; index++) {
                 int row = missingRows[index];
                 // The last terms have consecutive rows, which may include this one.
@@ -119,7 +132,7 @@ final class CorrectedRows {
         return missingIndexes[term];
     }
 
-    /** Returns the index of {@code tile} in the values of the block, until {@link #releaseTile}. A lane without rows there has {@code filler}. */
+    /** Returns the index of {@code tile} in the values of the block, until {@link #releaseTile}. {@code filler} replaces absent rows and those with a term of NaN. */
     int loadTile(int tile, double filler) {
         int firstIndex = DifferencedBlock.SPARE_INDEX;
         double[] values = block.values;
@@ -136,8 +149,9 @@ final class CorrectedRows {
             }
         }
         for (int first = firstTerms[tile], term = first; term < firstTerms[tile + 1]; term++) {
-            block.savedValues[term - first] = values[firstIndex + elements[term]];
-            values[firstIndex + elements[term]] += terms[term];
+            double value = values[firstIndex + elements[term]];
+            block.savedValues[term - first] = value;
+            values[firstIndex + elements[term]] = Double.isNaN(terms[term]) ? filler : value + terms[term];
         }
         return firstIndex;
     }

@@ -233,12 +233,12 @@ final class HessianSweep {
     /** Runs the remaining tiles before {@code endStep}. */
     private void sweepForward(int endStep) {
         while (nextTile < rows.getTileCount() && rows.getFirstStep(nextTile) < endStep) {
-            computeCheckpoint(nextTile++);
-            int firstIndex = nextTile * CHECKPOINT_LENGTH;
             if (nextTile == firstLaneTile) {
-                copySeeds(0, checkpoints, firstIndex + 1);
-            } else if (nextTile == endLaneTile) {
-                clearLanes(checkpoints, firstIndex, CHECKPOINT_LENGTH, 0);
+                copySeeds(0, checkpoints, nextTile * CHECKPOINT_LENGTH + 1);
+            }
+            computeCheckpoint(nextTile++);
+            if (nextTile == endLaneTile && firstLaneTile < endLaneTile) {
+                clearLanes(checkpoints, nextTile * CHECKPOINT_LENGTH, CHECKPOINT_LENGTH, 0);
             }
         }
     }

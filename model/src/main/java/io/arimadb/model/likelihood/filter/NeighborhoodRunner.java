@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the seeded passes of one point as {@link NeighborhoodTask}s, and keeps the last one's sums. Not thread-safe. */
 final class NeighborhoodRunner {
-    /** The first chunk evaluates every neighbor. */
-    private static final int MIN_CHUNK_COUNT = 3;
+    /** A series of one reference chunk gained nothing. */
+    private static final int MIN_CHUNK_COUNT = 2;
 
     private final ChunkedSeries series;
     private final List<DD[]> neighbors;

@@ -80,15 +80,16 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
         long heldCount = 0;
         for (TaskInput input : inputs) {
             NeighborhoodPass pass = new NeighborhoodPass((NeighborhoodTask) input.task(), chunk, input);
-            if (heldCount + pass.estimateDoubleCount() > (long) HELD_DOUBLES_PER_ROW * chunk.getRowCount()) {
-                results.addAll(NeighborhoodPass.runAll(chunk, group));
+            if (!group.isEmpty()
+                    && heldCount + pass.estimateDoubleCount() > (long) HELD_DOUBLES_PER_ROW * chunk.getRowCount()) {
+                results.addAll(NeighborhoodPass.runAll(group));
                 group.clear();
                 heldCount = 0;
             }
             group.add(pass);
             heldCount += pass.estimateDoubleCount();
         }
-        results.addAll(NeighborhoodPass.runAll(chunk, group));
+        results.addAll(NeighborhoodPass.runAll(group));
         return results;
     }
 
@@ -127,10 +128,14 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
 
     private long estimateHeldDoubleCount(int rowCount) {
         int maxMissingCount = SparseBatch.getMaxMissingCount(rowCount) + historyLength();
-        return ChunkHessian.estimateSharedDoubleCount(filter.spec().order(), historyLength(), maxMissingCount)
+        // A patch is copied twice, and has a Hessian of its own.
+        return 3L * rowCount
+                + ChunkHessian.estimateDoubleCount(filter.spec().order(), rowCount, historyLength(), maxMissingCount)
+                + ChunkHessian.estimateSharedDoubleCount(filter.spec().order(), historyLength(), maxMissingCount)
                 + Math.max(
                         (long) HELD_DOUBLES_PER_ROW * rowCount,
-                        ChunkHessian.estimateDoubleCount(filter.spec().order(), rowCount, historyLength(), maxMissingCount));
+                        ChunkHessian.estimateDoubleCount(
+                                filter.spec().order(), rowCount, historyLength(), maxMissingCount));
     }
 
     int getCenterSumCount() {

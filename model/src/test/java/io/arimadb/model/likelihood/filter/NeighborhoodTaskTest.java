@@ -7,13 +7,17 @@ import com.google.common.collect.Lists;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.Neighborhood;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
@@ -26,6 +30,8 @@ class NeighborhoodTaskTest {
     private static final int CHUNK_ROW_COUNT = 4099;
     private static final int ROW_COUNT = 4 * CHUNK_ROW_COUNT;
     private static final double STEP_LENGTH = 1e-6;
+
+    private final List<NeighborhoodTask> tasks = new ArrayList<>();
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -73,12 +79,32 @@ class NeighborhoodTaskTest {
         assertChangesMatch(testCase, CHUNK_ROW_COUNT, 1e-6);
     }
 
+    /** The long gaps lie in the first patch, inside a chunk, between two lanes, and before, across and after the end of a chunk. */
     @ParameterizedTest
-    @ValueSource(ints = {100, 6000, 2 * CHUNK_ROW_COUNT - 100, 2 * CHUNK_ROW_COUNT - 10})
-    void longGapBeginsASegment(int firstRow) {
-        FilterCase testCase = FilterCase.simulate("(2,1,1)", "0.5 -0.3 -0.6 0.1", ROW_COUNT)
+    @ValueSource(ints = {3, 100, 60_000, 44_990, 79_000, 79_900, 79_990, 80_010, 119_650})
+    void patchesCorrectTheStartsAndEndsOfSegments(int firstRow) {
+        FilterCase testCase = FilterCase.simulate("(2,2,1)", "0.5 -0.3 -0.6 0.1", 120_000)
                 .withGaps(0.005, 1)
+                .withGap(20_000, 300)
+                .withGap(20_500, 300)
                 .withGap(firstRow, 300);
+        double[] readings = testCase.readings();
+        Arrays.setAll(readings, row -> readings[row] + (row < firstRow ? 1e6 : 1e7));
+        MissingRows missing = MissingRows.findForSparseSolver(
+                        ChunkValues.copyOf(testCase.getRows().slice(0, 40_000)), SeriesRows.EMPTY)
+                .orElseThrow();
+
+        assertChangesMatch(testCase, 40_000, 1e-6);
+        assertChangesMatch(testCase.withStationaryStart(true), 40_000, 1e-6);
+
+        assertThat(SegmentPatches.planPatches(tasks.getLast().filter(), missing, 0, 40_000))
+                .hasValueSatisfying(patches -> assertThat(patches).hasSizeGreaterThan(1));
+    }
+
+    @Test
+    void chunkWithManySegmentsEvaluatesEachNeighbor() {
+        FilterCase testCase =
+                FilterCase.simulate("(2,1,1)", "0.5 -0.3 -0.6", ROW_COUNT).withGaps(0.1, 300);
 
         assertChangesMatch(testCase, CHUNK_ROW_COUNT, 1e-6);
     }
@@ -114,7 +140,7 @@ class NeighborhoodTaskTest {
                 .isEmpty();
     }
 
-    private static Neighborhood assertChangesMatch(FilterCase testCase, int chunkRowCount, double tolerance) {
+    private Neighborhood assertChangesMatch(FilterCase testCase, int chunkRowCount, double tolerance) {
         ChunkedFilter filter = createFilter(testCase, chunkRowCount, EstimatorVersion.THIRD);
         List<DD[]> neighbors = listNeighbors(testCase);
 
@@ -157,12 +183,18 @@ class NeighborhoodTaskTest {
                 .toList();
     }
 
-    private static ChunkedFilter createFilter(FilterCase testCase, int chunkRowCount, EstimatorVersion version) {
+    private ChunkedFilter createFilter(FilterCase testCase, int chunkRowCount, EstimatorVersion version) {
         SeriesRows rows = testCase.getRows();
         List<ChunkValues> chunks = IntStream.iterate(0, row -> row < rows.getRowCount(), row -> row + chunkRowCount)
                 .mapToObj(row -> ChunkValues.copyOf(rows.slice(row, Math.min(rows.getRowCount(), row + chunkRowCount))))
                 .toList();
-        return new ChunkedFilter(
-                new LocalSeries(chunks), testCase.spec(), FitOptions.DEFAULT.withVersion(version), PassListener.NONE);
+        LocalSeries series = new LocalSeries(chunks);
+        ChunkedSeries observed = new InterceptedSeries(series, (task, inputs) -> {
+            if (task instanceof NeighborhoodTask neighborhoodTask) {
+                tasks.add(neighborhoodTask);
+            }
+            return series.runTask(task, inputs);
+        });
+        return new ChunkedFilter(observed, testCase.spec(), FitOptions.DEFAULT.withVersion(version), PassListener.NONE);
     }
 }
