@@ -222,17 +222,38 @@ public final class GridSorter {
 
     /** Stores pairs from {@code startIndex}, and returns the index of the first that no empty slot accepts. */
     private int storeInSlots(KeyValueBuffer pairs, int startIndex) {
-        for (int index = startIndex; index < pairs.size(); index++) {
-            long slot = step.divide(pairs.getKeys()[index] - firstSlotKey);
-            double value = pairs.getValues()[index];
-            if (slot < 0 || slot >= slotCount || filledSlots.get((int) slot) || !Double.isFinite(value)) {
-                return index;
+        long[] keys = pairs.getKeys();
+        double[] values = pairs.getValues();
+        int index = startIndex;
+        while (index < pairs.size()) {
+            long slot = step.divide(keys[index] - firstSlotKey);
+            int count = slot < 0 || slot >= slotCount ? 0 : countStorablePairs(pairs, index, (int) slot);
+            if (count == 0) {
+                break;
             }
-            slots[(int) slot] = value;
-            filledSlots.set((int) slot);
-            filledCount++;
+            System.arraycopy(values, index, slots, (int) slot, count);
+            filledSlots.set((int) slot, (int) slot + count);
+            filledCount += count;
+            index += count;
         }
-        return pairs.size();
+        return index;
+    }
+
+    /** Returns how many pairs from {@code firstIndex} on have finite values, and the consecutive empty slots from {@code firstSlot} on. */
+    private int countStorablePairs(KeyValueBuffer pairs, int firstIndex, int firstSlot) {
+        long[] keys = pairs.getKeys();
+        double[] values = pairs.getValues();
+        int maxCount = Math.min(pairs.size() - firstIndex, slotCount - firstSlot);
+        int count = 0;
+        for (long key = keys[firstIndex];
+                count < maxCount
+                        && keys[firstIndex + count] == key
+                        && Double.isFinite(values[firstIndex + count])
+                        && !filledSlots.get(firstSlot + count);
+                key += step.value()) {
+            count++;
+        }
+        return count;
     }
 
     private void markEmptySlots() {

@@ -1,4 +1,5 @@
 package io.arimadb.coordinator.fit;
+import io.arimadb.model.generator.SeriesCollection;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.arimadb.common.Blocking;
@@ -33,6 +34,10 @@ public final class EstimatorWarmUp {
     private static final int SEASONAL_ROW_COUNT = 1_100_000;
 
     private static final int SEASONAL_SEARCH_COUNT = 2;
+
+    private static final int GAPPED_ROW_COUNT = 10_000;
+    private static final int ROWS_PER_GAP = 100;
+    private static final int INFERENCE_COUNT = 50;
 
     /** The seasonal fit takes up to 150 MB outside the memory budget. */
     private static final long MIN_SEASONAL_HEAP_BYTES = 2L << 30;
@@ -78,8 +83,20 @@ public final class EstimatorWarmUp {
     private static void runSearches(Catalog catalog) {
         DriverClasses.linkClasses();
         runSearches(catalog, ROW_COUNT, SEARCH_COUNT, "(0..5,0..2,0..3)");
+        inferGrids();
         if (Runtime.getRuntime().maxMemory() >= MIN_SEASONAL_HEAP_BYTES) {
             runSearches(catalog, SEASONAL_ROW_COUNT, SEASONAL_SEARCH_COUNT, "(2,0,1)(1,0,1)[48](0,1,1)[336]");
+        }
+    }
+
+    /** Only a series with gaps has its grid inferred from a sample of its keys, and every worker waits for that. */
+    private static void inferGrids() {
+        long[] keys = LongStream.range(0, GAPPED_ROW_COUNT)
+                .map(row -> SeriesCollection.TIME_STEP * (row + row / ROWS_PER_GAP))
+                .toArray();
+        for (int i = 0; i < INFERENCE_COUNT; i++) {
+            var _ = LocalTimedSeries.of(
+                    new Readings(keys, new double[keys.length], keys.length), SeriesColumns.INTEGER_KEYS, 1);
         }
     }
 

@@ -57,7 +57,8 @@ public final class GapWarmUp implements AutoCloseable {
     private static final TimeGrid GRID = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
     private static final List<Order> ORDERS = OrderList.parse("(0..5,1,0..3)");
     private static final GapFill FILL = GapFill.of(OnGap.LIKELIHOOD, ORDERS.getFirst());
-    private static final GridPlacement PLACEMENT = GridMessages.toMessage(new GridSelection(GRID, null, null), FILL);
+    private static final GridPlacement PLACEMENT = 
+            GridMessages.toMessage(new GridSelection(GRID, -2L, 2L * SLOT_COUNT), FILL);
 
     /** The compiler omits a branch that it has not seen, and discards its code when a search takes it. */
     private static final List<Pattern> PATTERNS = List.of(
