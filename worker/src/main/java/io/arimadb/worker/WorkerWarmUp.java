@@ -68,7 +68,7 @@ final class WorkerWarmUp implements AutoCloseable {
             redistributionEnd.await();
             FilterWarmUp.compileSparseLoops(idleWait);
             waitForBlocks(MIN_GAP_BLOCK_BYTES);
-            try (GapWarmUp gaps = new GapWarmUp(redistribution.executor(), redistribution.budget(), idleWait)) {
+            try (GapWarmUp gaps = new GapWarmUp(redistribution.budget(), idleWait)) {
                 gaps.runSearch();
             }
         });

@@ -1,5 +1,4 @@
 package io.arimadb.coordinator.fit;
-import io.arimadb.model.generator.SeriesCollection;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.arimadb.common.Blocking;
@@ -7,6 +6,7 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
+import io.arimadb.model.generator.SeriesCollection;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.plan.LocalTimedSeries;

@@ -48,16 +48,25 @@ import java.util.stream.IntStream;
  */
 public final class GapWarmUp implements AutoCloseable {
     private static final String USER = "the warm-up";
-    private static final int CHUNK_COUNT = 24;
-    private static final int SLOT_COUNT = 100_000;
+
+    /** With 24, the methods that run once for each evaluation reached the compiler's threshold in the first real search. */
+    private static final int CHUNK_COUNT = 48;
+
+    /** The least for which a chunk gets an overlap of 4,096 rows. */
+    private static final int SLOT_COUNT = 66_000;
+
     private static final long CHUNK_MEMORY_BYTES = 16 << 20;
-    private static final long CACHE_BYTES = 8 << 20;
+    private static final long CACHE_BYTES = 16 << 20;
+
+    /** Together they visit about as many gaps as a worker's 3e7 rows have with 1% missing singly. */
+    private static final int SCANS_PER_ORDER = 12;
+
     private static final int DAY_LENGTH = 48;
     private static final int LONG_GAP_LENGTH = 400;
     private static final TimeGrid GRID = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
-    private static final List<Order> ORDERS = OrderList.parse("(0..5,1,0..3)");
+    private static final List<Order> ORDERS = OrderList.parse("(0..5,1,0..3); (2,0,1); (1,2,1)");
     private static final GapFill FILL = GapFill.of(OnGap.LIKELIHOOD, ORDERS.getFirst());
-    private static final GridPlacement PLACEMENT = 
+    private static final GridPlacement PLACEMENT =
             GridMessages.toMessage(new GridSelection(GRID, -2L, 2L * SLOT_COUNT), FILL);
 
     /** The compiler omits a branch that it has not seen, and discards its code when a search takes it. */
@@ -69,7 +78,9 @@ public final class GapWarmUp implements AutoCloseable {
             new Pattern(0.005, 0.002, false, false),
             new Pattern(0.005, 0, false, true));
 
-    private final FairExecutor executor;
+    /** A task waits for the compiler for up to a second, so it must not hold a thread that a real search needs. */
+    private final FairExecutor executor = new FairExecutor("warm-up-tasks", 1);
+
     private final MemoryBudget budget;
     private final IdleWait idleWait;
     private final ChunkStore store = new ChunkStore(CHUNK_MEMORY_BYTES);
@@ -86,14 +97,13 @@ public final class GapWarmUp implements AutoCloseable {
     private record Source(KeyRuns keys, double[] values, Reading previous) {}
 
     /** @param idleWait is called before each request */
-    public GapWarmUp(FairExecutor executor, MemoryBudget budget, IdleWait idleWait) {
-        this.executor = executor;
+    public GapWarmUp(MemoryBudget budget, IdleWait idleWait) {
         this.budget = budget;
         this.idleWait = idleWait;
         statistics = new BudgetedCache(budget, USER, CACHE_BYTES);
     }
 
-    /** Takes about ten seconds of processor time. */
+    /** Takes 15 to 30 s of processor time. */
     public void runSearch() {
         fitOrders(ORDERS);
     }
@@ -116,6 +126,7 @@ public final class GapWarmUp implements AutoCloseable {
 
     @Override
     public void close() {
+        executor.close();
         statistics.close();
         store.close();
         channels.close();
@@ -178,7 +189,9 @@ public final class GapWarmUp implements AutoCloseable {
                     .setView(ChunkStore.toWholeView(createId(index)))
                     .setScanGrid(PLACEMENT));
         }
-        processRequest(scans.build());
+        for (int scan = 0; scan < SCANS_PER_ORDER; scan++) {
+            processRequest(scans.build());
+        }
     }
 
     private ChunkId createId(int sourceIndex) {

@@ -20,21 +20,24 @@ import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.ValueSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The series of {@link GapWarmUp}. It repeats a few views of this worker, and sends the requests that a driver would. One thread fits it. */
 final class SyntheticSeries implements ChunkedSeries {
-    /** The orders of a real search share their passes, so each evaluation is sent with this many earlier ones. */
-    private static final int MAX_EARLIER_TASK_COUNT = 2;
+    /** The warm-up pauses only between requests. This many chunks take about 20 ms once their code is compiled. */
+    private static final int CHUNKS_PER_REQUEST = 8;
 
     private final List<Part> parts;
     private final int rowCount;
     private final Function<ProcessChunksRequest, ProcessChunksResponse> processor;
-    private final List<ChunkTask> evaluations = new ArrayList<>();
+    private final Map<Boolean, ChunkTask> lastEvaluationsByIsPreparation = new HashMap<>();
     private final Map<StatisticKey, Memo<Object>> statistics = new ConcurrentHashMap<>();
 
     /** One chunk. {@code view} can change between requests, but its rows cannot. */
@@ -81,26 +84,31 @@ final class SyntheticSeries implements ChunkedSeries {
     public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
         List<ChunkTask> tasks = new ArrayList<>(List.of(task));
         if (task.isEvaluation() && chunkInputs.isEmpty() && task.groups().length() == 1) {
-            evaluations.reversed().stream()
-                    .filter(earlier -> earlier.isPreparation() == task.isPreparation())
-                    .limit(MAX_EARLIER_TASK_COUNT)
-                    .forEach(tasks::add);
-            evaluations.add(task);
+            // The orders of a real search share their passes, so the previous evaluation is repeated.
+            Optional.ofNullable(lastEvaluationsByIsPreparation.put(task.isPreparation(), task))
+                    .ifPresent(tasks::add);
         }
-        ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder()
-                .addAllTasks(Lists.transform(tasks, TaskMessages::toMessage))
-                .setMaxChunkRowCount(
-                        Arrays.stream(listDefaultChunkRowCounts()).max().orElseThrow())
-                .setIsPreemptible(task.isEvaluation() && task.groups().length() == 1);
-        for (int index = 0, firstRow = 0; index < parts.size(); firstRow += getChunkRowCount(index++)) {
-            PassInput.Builder pass = PassInput.newBuilder().setFirstRowIndex(firstRow);
-            if (!chunkInputs.isEmpty()) {
-                pass.addAllChunkInputs(ChunkMessages.encodeArrays(List.of(chunkInputs.get(index))));
-            }
-            request.addItems(createItem(index).setPass(pass));
-        }
+        int historyLength =
+                tasks.stream().mapToInt(ChunkTask::historyLength).max().orElseThrow();
+        IntSummaryStatistics rowCounts =
+                Arrays.stream(listDefaultChunkRowCounts()).summaryStatistics();
+        boolean isDivisible = task.groups().length() == 1 && historyLength <= rowCounts.getMin();
         MergeTree tree = new MergeTree();
-        processor.apply(request.build()).getNodesList().forEach(node -> tree.addNode(MergeNode.fromMessage(node)));
+        for (List<ChunkItem> items :
+                Lists.partition(createPassItems(chunkInputs), isDivisible ? CHUNKS_PER_REQUEST : parts.size())) {
+            ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder()
+                    .addAllTasks(Lists.transform(tasks, TaskMessages::toMessage))
+                    .setMaxChunkRowCount(rowCounts.getMax())
+                    .setIsPreemptible(task.isEvaluation() && isDivisible)
+                    .addAllItems(items);
+            int firstIndex = items.getFirst().getIndex();
+            if (firstIndex > 0) {
+                request.getItemsBuilder(0)
+                        .getPassBuilder()
+                        .setHistoryChunk(parts.get(firstIndex - 1).view.get());
+            }
+            processor.apply(request.build()).getNodesList().forEach(node -> tree.addNode(MergeNode.fromMessage(node)));
+        }
         return tree.getRoot(parts.size()).results().getFirst();
     }
 
@@ -127,6 +135,18 @@ final class SyntheticSeries implements ChunkedSeries {
     @Override
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return type.cast(statistics.computeIfAbsent(key, _ -> new Memo<>()).get(computation::get));
+    }
+
+    private List<ChunkItem> createPassItems(List<double[]> chunkInputs) {
+        List<ChunkItem> items = new ArrayList<>();
+        for (int index = 0, firstRow = 0; index < parts.size(); firstRow += getChunkRowCount(index++)) {
+            PassInput.Builder pass = PassInput.newBuilder().setFirstRowIndex(firstRow);
+            if (!chunkInputs.isEmpty()) {
+                pass.addAllChunkInputs(ChunkMessages.encodeArrays(List.of(chunkInputs.get(index))));
+            }
+            items.add(createItem(index).setPass(pass).build());
+        }
+        return items;
     }
 
     private ChunkItem.Builder createItem(int index) {

@@ -2,7 +2,6 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.OrderList;
 import org.junit.jupiter.api.Test;
@@ -13,8 +12,7 @@ class GapWarmUpTest {
     void searchCompletesAndReleasesItsMemory() {
         MemoryBudget budget = new MemoryBudget(64 << 20);
 
-        try (FairExecutor executor = new FairExecutor("test", 2);
-                GapWarmUp warmUp = new GapWarmUp(executor, budget, () -> {})) {
+        try (GapWarmUp warmUp = new GapWarmUp(budget, () -> {})) {
             assertThat(warmUp.fitOrders(OrderList.parse("(1,1,0); (0,1,1)")))
                     .hasSize(2)
                     .allMatch(model -> model.passCount() > 0);
