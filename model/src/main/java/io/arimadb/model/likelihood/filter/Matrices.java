@@ -19,9 +19,12 @@ final class Matrices {
 
     /** Returns the matrix whose elements, row by row, are {@code elements}. */
     static DD[][] unpack(int dimension, IntFunction<DD> elements) {
-        DD[][] matrix = new DD[dimension][dimension];
-        for (int index = 0; index < dimension * dimension; index++) {
-            matrix[index / dimension][index % dimension] = elements.apply(index);
+        DD[][] matrix = new DD[dimension][];
+        for (int i = 0; i < dimension; i++) {
+            matrix[i] = new DD[dimension];
+            for (int j = 0; j < dimension; j++) {
+                matrix[i][j] = elements.apply(i * dimension + j);
+            }
         }
         return matrix;
     }
@@ -84,14 +87,37 @@ final class Matrices {
     }
 
     static DD[][] multiply(DD[][] left, DD[][] right) {
-        return multiplyByTranspose(left, transpose(right));
+        return multiplyRows(left, right, false);
     }
 
     /** Returns {@code left right'}. */
     static DD[][] multiplyByTranspose(DD[][] left, DD[][] right) {
-        DD[][] product = new DD[left.length][];
-        for (int i = 0; i < product.length; i++) {
-            product[i] = multiply(right, left[i]);
+        return multiplyRows(left, right, true);
+    }
+
+    /** Has the bits of {@link DoubleDoubles#computeDot} for finite elements. Most factors are triangular, diagonal or 0, so it skips the zeros of {@code left}. */
+    private static DD[][] multiplyRows(DD[][] left, DD[][] right, boolean transposesRight) {
+        int dimension = left.length;
+        DD[][] product = new DD[dimension][];
+        double[] sums = new double[dimension];
+        double[] errors = new double[dimension];
+        for (int i = 0; i < dimension; i++) {
+            for (int k = 0; k < dimension; k++) {
+                DD factor = left[i][k];
+                for (int j = 0; j < dimension && factor.hi() != 0; j++) {
+                    DD element = transposesRight ? right[j][k] : right[k][j];
+                    double term = element.hi() * factor.hi();
+                    errors[j] += DoubleDoubles.getProductError(element.hi(), element.lo(), factor.hi(), factor.lo())
+                            + DoubleDoubles.getSumError(sums[j], term);
+                    sums[j] += term;
+                }
+            }
+            product[i] = new DD[dimension];
+            for (int j = 0; j < dimension; j++) {
+                product[i][j] = sums[j] == 0 && errors[j] == 0 ? DD.ZERO : DD.ofSum(sums[j], errors[j]);
+                sums[j] = 0;
+                errors[j] = 0;
+            }
         }
         return product;
     }
@@ -152,10 +178,12 @@ final class Matrices {
     }
 
     static DD[][] transpose(DD[][] matrix) {
-        DD[][] transposed = new DD[matrix.length][matrix.length];
+        DD[][] transposed = new DD[matrix.length][];
         for (int i = 0; i < matrix.length; i++) {
+            // An array of two dimensions would be allocated by a call into the virtual machine.
+            transposed[i] = new DD[matrix.length];
             for (int j = 0; j < matrix.length; j++) {
-                transposed[j][i] = matrix[i][j];
+                transposed[i][j] = matrix[j][i];
             }
         }
         return transposed;

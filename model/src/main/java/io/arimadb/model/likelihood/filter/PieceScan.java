@@ -138,18 +138,18 @@ final class PieceScan {
     }
 
     private void addResponseScores(Piece piece, double[] scores) {
-        int startIndex = getIndex(piece, START_STATE);
         int headEnd = findHeadEnd(piece);
         int tailIndex = findTailIndex(piece);
-        for (int index = piece.firstMissingIndex(); index < piece.endMissingIndex(); index++) {
+        int startIndex = getIndex(piece, START_STATE);
+        for (int index = piece.firstMissingIndex(); index < Math.min(headEnd, tailIndex); index++) {
+            scores[index] += computeDot(tables.crosses, (missingRows[index] - piece.firstRow()) * WIDTH, boundaries, startIndex);
+        }
+        for (int index = tailIndex; index < piece.endMissingIndex(); index++) {
             int row = missingRows[index];
             double head = index < headEnd
                     ? computeDot(tables.crosses, (row - piece.firstRow()) * WIDTH, boundaries, startIndex)
                     : 0;
-            double tail = index >= tailIndex
-                    ? computeDot(tables.impulses, (piece.endRow() - 1 - row) * WIDTH, laterScore, 0)
-                    : 0;
-            scores[index] += head + tail;
+            scores[index] += head + computeDot(tables.impulses, (piece.endRow() - 1 - row) * WIDTH, laterScore, 0);
         }
     }
 
