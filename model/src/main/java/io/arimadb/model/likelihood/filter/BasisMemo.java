@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.likelihood.filter.PaddedMatrices.WIDTH;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ final class BasisMemo {
     private int rowDoubleCount;
 
     /** {@code A} to the power {@code length}. */
-    record Power(int length, double[] matrix, double[] transposed) {}
+    record Power(int length, double[] matrix, double[] transposed, boolean isZero) {}
 
     BasisMemo(ResidualBasis basis) {
         this.basis = basis;
@@ -34,7 +35,7 @@ final class BasisMemo {
         Power power = powers[length % POWER_SLOT_COUNT];
         if (power == null || power.length != length) {
             double[] matrix = basis.computePower(length);
-            power = new Power(length, matrix, PaddedMatrices.transpose(matrix));
+            power = new Power(length, matrix, PaddedMatrices.transpose(matrix), Arrays.equals(matrix, PaddedMatrices.ZERO));
             powers[length % POWER_SLOT_COUNT] = power;
         }
         return power;

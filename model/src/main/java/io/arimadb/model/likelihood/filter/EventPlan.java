@@ -99,6 +99,26 @@ record EventPlan(int[] codes, List<Group> groups, PatternTree tree, int jumpCoun
         return new EventPlan(Arrays.copyOf(codes, eventCount), groups, tree.build(), jumpCount, eventCount - jumpCount);
     }
 
+    /** Returns this plan with one jump for each run of readings longer than {@code decayLength}, after which the tables are 0. */
+    EventPlan joinJumps(int decayLength) {
+        int[] joined = new int[codes.length];
+        int count = 0;
+        for (int event = 0, endEvent; event < codes.length; event = endEvent) {
+            int code = codes[event];
+            for (endEvent = event + 1; code >= 0 && endEvent < codes.length && isReadingJump(codes[endEvent]); endEvent++) {
+                code += codes[endEvent];
+            }
+            if (code >> 1 > decayLength) {
+                joined[count++] = code;
+            } else {
+                for (int index = event; index < endEvent; index++) {
+                    joined[count++] = codes[index];
+                }
+            }
+        }
+        return new EventPlan(Arrays.copyOf(joined, count), groups, tree, count - clusterCount, clusterCount);
+    }
+
     /** Returns the doubles that the filter records for a {@link ResidualBasis} of {@code size}. */
     long getTapeLength(int size, EstimatorVersion version) {
         long length = (long) jumpCount * JumpFilter.TAPE_LENGTH;
@@ -113,6 +133,10 @@ record EventPlan(int[] codes, List<Group> groups, PatternTree tree, int jumpCoun
     /** Returns a bound on the doubles that the transfers of a range of {@code rowCount} rows take. Half is for each pattern's buffers. */
     static long estimateTransferDoubleCount(int rowCount) {
         return 2L * PatternRows.getTapeLength(getMaxNodeCount(rowCount), ResidualBasis.MAX_SIZE);
+    }
+
+    private static boolean isReadingJump(int code) {
+        return code >= 0 && (code & 1) == 0;
     }
 
     private static int getMaxNodeCount(int rowCount) {

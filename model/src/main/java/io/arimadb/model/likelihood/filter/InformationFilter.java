@@ -44,13 +44,15 @@ final class InformationFilter {
     /** @param values has the scores of the range's missing rows before {@code endValueIndex} */
     InformationFilter(
             ResponseTables tables,
-            EventPlan plan,
+            EventPlan rangePlan,
             EstimatorVersion version,
             SolverBuffers buffers,
             double[] values,
             int endValueIndex) {
         this.tables = tables;
-        this.plan = plan;
+        plan = version.isAtLeast(EstimatorVersion.THIRD)
+                ? rangePlan.joinJumps(tables.basis.getDecayLength(Integer.MAX_VALUE))
+                : rangePlan;
         codes = plan.codes();
         pivots = new Pivots(values, endValueIndex);
         double[] tape =

@@ -120,21 +120,23 @@ final class PieceScan {
     private void advanceState(Piece piece) {
         int startIndex = getIndex(piece, START_STATE);
         System.arraycopy(state, 0, boundaries, startIndex, WIDTH);
-        multiplyAdd(
-                boundaries,
-                startIndex,
-                1,
-                getPower(piece).transposed(),
-                boundaries,
-                getIndex(piece, END_STATE),
-                state,
-                0);
+        BasisMemo.Power power = getPower(piece);
+        if (power.isZero()) {
+            System.arraycopy(boundaries, getIndex(piece, END_STATE), state, 0, WIDTH);
+        } else {
+            multiplyAdd(boundaries, startIndex, 1, power.transposed(), boundaries, getIndex(piece, END_STATE), state, 0);
+        }
     }
 
     /** Replaces the {@link #excess} at the end of {@code piece} by that at its start, and writes the {@link #laterScore}. */
     private void propagateExcess(Piece piece) {
         addRows(excess, 0, boundaries, getIndex(piece, END_STATE), laterScore, 0);
-        multiplyAdd(laterScore, 0, 1, getPower(piece).matrix(), boundaries, getIndex(piece, START_SCORE), excess, 0);
+        BasisMemo.Power power = getPower(piece);
+        if (power.isZero()) {
+            System.arraycopy(boundaries, getIndex(piece, START_SCORE), excess, 0, WIDTH);
+        } else {
+            multiplyAdd(laterScore, 0, 1, power.matrix(), boundaries, getIndex(piece, START_SCORE), excess, 0);
+        }
     }
 
     private void addResponseScores(Piece piece, double[] scores) {
