@@ -56,6 +56,18 @@ final class PaddedMatrices {
         return transposed;
     }
 
+    /**
+     * Reads an index range of {@code array} into the processor's cache, with loads that overlap their misses. A chain of dependent products would wait for
+     * each. Overwrites the first element of {@code scratch}, so that the compiler keeps the loads.
+     */
+    static void prefetchRows(double[] array, int firstIndex, int endIndex, double[] scratch) {
+        long bits = 0;
+        for (int index = firstIndex; index < endIndex; index += WIDTH) {
+            bits |= Double.doubleToRawLongBits(array[index]);
+        }
+        scratch[0] = Double.longBitsToDouble(bits);
+    }
+
     /** Sums the magnitudes of the first {@code size} diagonal elements. */
     static double computeTrace(double[] matrix, int size) {
         double trace = 0;

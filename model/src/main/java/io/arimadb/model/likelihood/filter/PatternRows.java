@@ -156,6 +156,7 @@ final class PatternRows {
             smoothings[clusters.node] = new Smoothing(clusters.covariances, sign * clusters.count);
         }
         RowSmoother smoother = new RowSmoother(derivatives);
+        PaddedMatrices.prefetchRows(tape, 0, tree.getNodeCount() * recordLength, smoother.stateProducts);
         for (int node = smoothings.length - 1; node > ROOT; node--) {
             Smoothing smoothing = smoothings[node];
             if (smoothing != null) {

@@ -44,7 +44,8 @@ final class PieceScan {
 
     /** Adds to the {@code scores} of each piece what {@code startState} and the other pieces cause, if no row is corrected and no input follows. */
     void completeScores(double[] startState, double[] scores) {
-        prefetchBoundaries();
+        // The sweeps have evicted the boundaries.
+        PaddedMatrices.prefetchRows(boundaries, getIndex(pieces.getFirst(), 0), getIndex(pieces.getLast(), PieceBoundaries.DOUBLE_COUNT), state);
         System.arraycopy(startState, 0, state, 0, WIDTH);
         for (Piece piece : pieces) {
             advanceState(piece);
@@ -103,17 +104,6 @@ final class PieceScan {
         System.arraycopy(range, START_SCORE, boundaries, getIndex(pieces.getFirst(), START_SCORE), WIDTH);
         System.arraycopy(range, END_STATE, boundaries, getIndex(pieces.getLast(), END_STATE), WIDTH);
         System.arraycopy(range, END_SCORE, boundaries, getIndex(pieces.getLast(), END_SCORE), WIDTH);
-    }
-
-    /** The sweeps have evicted them. Independent loads overlap their cache misses, for each of which the scan would wait. */
-    private void prefetchBoundaries() {
-        double sum = 0;
-        int endIndex = getIndex(pieces.getLast(), PieceBoundaries.DOUBLE_COUNT);
-        for (int index = getIndex(pieces.getFirst(), 0); index < endIndex; index += WIDTH) {
-            sum += boundaries[index];
-        }
-        // A store that the compiler cannot remove.
-        excess[0] = sum;
     }
 
     /** Records the {@link #state} as that at the start of {@code piece}, and replaces it by that at its end. */
