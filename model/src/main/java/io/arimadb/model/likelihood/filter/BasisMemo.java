@@ -35,7 +35,8 @@ final class BasisMemo {
         Power power = powers[length % POWER_SLOT_COUNT];
         if (power == null || power.length != length) {
             double[] matrix = basis.computePower(length);
-            power = new Power(length, matrix, PaddedMatrices.transpose(matrix), Arrays.equals(matrix, PaddedMatrices.ZERO));
+            power = new Power(
+                    length, matrix, PaddedMatrices.transpose(matrix), Arrays.equals(matrix, PaddedMatrices.ZERO));
             powers[length % POWER_SLOT_COUNT] = power;
         }
         return power;

@@ -105,7 +105,9 @@ record EventPlan(int[] codes, List<Group> groups, PatternTree tree, int jumpCoun
         int count = 0;
         for (int event = 0, endEvent; event < codes.length; event = endEvent) {
             int code = codes[event];
-            for (endEvent = event + 1; code >= 0 && endEvent < codes.length && isReadingJump(codes[endEvent]); endEvent++) {
+            for (endEvent = event + 1;
+                    code >= 0 && endEvent < codes.length && isReadingJump(codes[endEvent]);
+                    endEvent++) {
                 code += codes[endEvent];
             }
             if (code >> 1 > decayLength) {

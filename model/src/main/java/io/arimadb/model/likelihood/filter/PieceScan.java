@@ -45,7 +45,11 @@ final class PieceScan {
     /** Adds to the {@code scores} of each piece what {@code startState} and the other pieces cause, if no row is corrected and no input follows. */
     void completeScores(double[] startState, double[] scores) {
         // The sweeps have evicted the boundaries.
-        PaddedMatrices.prefetchRows(boundaries, getIndex(pieces.getFirst(), 0), getIndex(pieces.getLast(), PieceBoundaries.DOUBLE_COUNT), state);
+        PaddedMatrices.prefetchRows(
+                boundaries,
+                getIndex(pieces.getFirst(), 0),
+                getIndex(pieces.getLast(), PieceBoundaries.DOUBLE_COUNT),
+                state);
         System.arraycopy(startState, 0, state, 0, WIDTH);
         for (Piece piece : pieces) {
             advanceState(piece);
@@ -114,7 +118,8 @@ final class PieceScan {
         if (power.isZero()) {
             System.arraycopy(boundaries, getIndex(piece, END_STATE), state, 0, WIDTH);
         } else {
-            multiplyAdd(boundaries, startIndex, 1, power.transposed(), boundaries, getIndex(piece, END_STATE), state, 0);
+            multiplyAdd(
+                    boundaries, startIndex, 1, power.transposed(), boundaries, getIndex(piece, END_STATE), state, 0);
         }
     }
 
@@ -134,7 +139,8 @@ final class PieceScan {
         int tailIndex = findTailIndex(piece);
         int startIndex = getIndex(piece, START_STATE);
         for (int index = piece.firstMissingIndex(); index < Math.min(headEnd, tailIndex); index++) {
-            scores[index] += computeDot(tables.crosses, (missingRows[index] - piece.firstRow()) * WIDTH, boundaries, startIndex);
+            scores[index] +=
+                    computeDot(tables.crosses, (missingRows[index] - piece.firstRow()) * WIDTH, boundaries, startIndex);
         }
         for (int index = tailIndex; index < piece.endMissingIndex(); index++) {
             int row = missingRows[index];

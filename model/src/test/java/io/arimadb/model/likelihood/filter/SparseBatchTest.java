@@ -4,6 +4,8 @@ import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
@@ -22,6 +24,7 @@ import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -154,6 +157,31 @@ class SparseBatchTest {
                 .isEqualTo(inputs.stream()
                         .map(input -> input.task().execute(chunk, input))
                         .toList());
+    }
+
+    /** The first chunk of a cache leaves its bases, and the rows of other patterns, to the second. */
+    @Test
+    void bitsDoNotDependOnCachedBases() {
+        SeriesRows rows = FilterCase.simulate("(1,1,1)", "0.5 -0.3", ROW_COUNT)
+                .withGaps(0.02, 48)
+                .withGaps(0.01, 1)
+                .getRows();
+        List<TaskInput> inputs = List.of(
+                createInput(rows, "(1,1,1)", Mode.SEEDED_SUMS, 512, 0.5, -0.3),
+                createInput(rows, "(1,1,1)", Mode.SEEDED_SUMS, 512, 0.5, -0.4),
+                createInput(rows, "(2,1,0)", Mode.SEEDED_SUMS, 512, 0.5, -0.3),
+                createInput(rows, "(4,1,1)", Mode.SEEDED_SUMS, 4096, 0.5, 0.1, 0.1, 0.1, -0.97));
+        BudgetedCache cache = new BudgetedCache(new MemoryBudget(1 << 28), "the test", 1 << 25);
+        ChunkValues other = ChunkValues.copyOf(rows.slice(0, 5000)).withCache(cache, 0);
+        ChunkValues chunk = ChunkValues.copyOf(rows.slice(CHUNK_ROW_COUNT, 2 * CHUNK_ROW_COUNT));
+        ChunkValues cached = chunk.withCache(cache, 1);
+
+        ChunkOperations.execute(other, inputs);
+
+        assertThat(BasisCache.of(cached)).isSameAs(BasisCache.of(other));
+        assertThat(List.of(ChunkOperations.execute(cached, inputs), ChunkOperations.execute(cached, inputs)))
+                .usingRecursiveComparison()
+                .isEqualTo(Collections.nCopies(2, ChunkOperations.execute(chunk, inputs)));
     }
 
     private static TaskInput createInput(
