@@ -13,11 +13,10 @@ import io.arimadb.model.start.NestedOrders;
 import io.arimadb.model.start.Start;
 import io.arimadb.model.start.StartSeries;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +28,8 @@ final class NestedComparison {
     /** An approximation is assumed to err for a nested order by at most this multiple of its error for the order. */
     private static final double MAX_ERROR_RATIO = 4;
 
-    /** A function is assumed to be convex between two points whose Hessians differ by less, relatively. */
-    private static final double MAX_CONVEX_HESSIAN_CHANGE = 0.5;
+    /** A relative change of a Hessian below 1 leaves it positive definite. This leaves a part of that to the gaps. */
+    private static final double MAX_CONVEX_HESSIAN_CHANGE = 0.75;
 
     /** The gaps of load have changed SSE by at most their share of the rows. So the filled series alone usually excludes an order that loses more. */
     private static final double MAX_SAMPLED_LOSS_PER_FILLED_SHARE = 5;
@@ -44,10 +43,13 @@ final class NestedComparison {
     /** The filled minima of the nested orders that are known so far. */
     private final Map<Order, Start> minima = new LinkedHashMap<>();
 
-    /** Those that lie in a convex region around the order's own minimum, so that a run from there would end at the same maximum. */
-    private final Set<Order> convexOrders = new HashSet<>();
+    /**
+     * The relative change of the Hessian up to each of those that lie in a convex region around the order's own minimum. A run from there would end at the
+     * same maximum.
+     */
+    private final Map<Order, Double> convexChanges = new HashMap<>();
 
-    /** At the order's own filled minimum. Null while {@link #convexOrders} must be empty. */
+    /** At the order's own filled minimum. Null while {@link #convexChanges} must be empty. */
     private @Nullable Quadratic ownExpansion;
 
     /** @param plans gives the plans of nested orders */
@@ -71,8 +73,9 @@ final class NestedComparison {
             double[] point = NestedOrders.embedPoint(start.point(), nested, order);
             Quadratic expansion =
                     minimum.summary().findExpansion(minimum.transform().toCoefficients(point));
-            if (start.isMinimum() && expansion != null && isConvexUpTo(expansion)) {
-                convexOrders.add(nested);
+            double change = start.isMinimum() && expansion != null ? measureChange(expansion) : Double.NaN;
+            if (change <= MAX_CONVEX_HESSIAN_CHANGE) {
+                convexChanges.put(nested, change);
                 pending.addAll(addMinima(nested, plans.apply(nested)));
             } else if (start.sumOfSquares() < (1 + MAX_SAMPLED_LOSS_PER_FILLED_SHARE * filledShare) * filledValue) {
                 FilledMinimum.of(nested, starts.createLevels(options.getSpec(nested)), start)
@@ -90,9 +93,10 @@ final class NestedComparison {
     }
 
     private boolean competes(Order nested, Result firstRun, Map<Order, SampledMaximum> sampled) {
-        if (convexOrders.contains(nested)
+        Double change = convexChanges.get(nested);
+        if (change != null
                 && firstRun.outcome() == Outcome.MAXIMUM
-                && isConvexUpTo(firstRun.expansion())) {
+                && change + measureChange(firstRun.expansion()) < 1) {
             return NestedOrders.listWithSmallerQ(nested).stream()
                     .anyMatch(smaller -> competes(smaller, firstRun, sampled));
         }
@@ -128,8 +132,8 @@ final class NestedComparison {
         return added;
     }
 
-    private boolean isConvexUpTo(Quadratic expansion) {
-        return Surrogate.compareHessians(requireNonNull(ownExpansion), expansion) <= MAX_CONVEX_HESSIAN_CHANGE;
+    private double measureChange(Quadratic expansion) {
+        return Surrogate.compareHessians(requireNonNull(ownExpansion), expansion);
     }
 
     private double computeLoss(double sumOfSquares, double lowerSumOfSquares) {

@@ -30,7 +30,7 @@ record SampledMaximum(double[] point, Quadratic expansion, double gain, double e
         List<FilledMinimum> minima =
                 Stream.concat(Stream.of(first), nested.stream()).toList();
         Map<Order, SampledMaximum> maxima = new HashMap<>();
-        if (!GapSample.supportsOrder(first.order()) || first.order().getCoefficientCount() == 0) {
+        if (!GapSample.supportsFit(series, first.order())) {
             return maxima;
         }
         int count = first.order().getCoefficientCount();

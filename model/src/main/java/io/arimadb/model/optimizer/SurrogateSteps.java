@@ -14,7 +14,7 @@ import org.apache.commons.numbers.core.DD;
  */
 final class SurrogateSteps {
     /** The assumed bound on the relative error of a variance that has followed the filled series. Standard errors must be within 1%. */
-    private static final double MAX_HESSIAN_ERROR = 2e-3;
+    private static final double MAX_HESSIAN_ERROR = 4e-3;
 
     /** The gaps are assumed to cause at least this share of a Hessian's change, however small their share of the Hessian itself is. */
     private static final double MIN_GAP_SHARE = 0.05;

@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.sample;
 
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
+import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.sample.SampleTask.Candidate;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.Arrays;
@@ -22,13 +23,19 @@ public final class GapSample {
     /** The sample joins its differences, whose sums lose digits. */
     private static final int MAX_DIFFERENCE_COUNT = 2;
 
-    /** The fixed cost of an evaluation on each chunk dominates a smaller sample. */
+    /** Fixed costs dominate a smaller sample. One of four times the size cost as much as the passes that it saved. */
     private static final int ROWS_PER_SAMPLED_ROW = 64;
 
     private GapSample() {}
 
-    public static boolean supportsOrder(Order order) {
-        return !order.isSeasonal() && order.getDifferencingLag() <= MAX_DIFFERENCE_COUNT;
+    /** Returns false for complete pooled series too, whose samples saved no pass. */
+    public static boolean supportsFit(ChunkedSeries series, Order order) {
+        return !order.isSeasonal()
+                && order.getCoefficientCount() > 0
+                && order.getDifferencingLag() <= MAX_DIFFERENCE_COUNT
+                && SegmentLengthTask.findShortSegments(series)
+                        .filter(lengths -> lengths.maxMissingCount() == 0)
+                        .isEmpty();
     }
 
     /**
