@@ -1,14 +1,13 @@
 package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.likelihood.filter.CorrectedRows.TILE_LENGTH;
-import static io.arimadb.model.likelihood.filter.HessianLoops.LAG_COUNT;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.series.ChunkValues.SPECIES;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.VectorLoops;
-import java.util.ArrayList;
+import io.arimadb.model.likelihood.filter.SweepLoop.Operation;
 import java.util.Arrays;
 import java.util.List;
 
@@ -24,14 +23,10 @@ final class HessianSweep {
     /** The steps after a tile that the backward signals keep. */
     private static final int LEAD_STEP_COUNT = BlockSweep.MAX_P + ResidualBasis.MAX_SIZE;
 
-    /** The right factor of all products has at least this lag, as their second derivatives do. */
-    private static final int RIGHT_LAG = 2;
-
     private static final int LAG_LENGTH = LAG_STEP_COUNT * LANE_COUNT;
     private static final int CHECKPOINT_LENGTH = 2 * LAG_LENGTH;
     private static final int LEAD_LENGTH = LEAD_STEP_COUNT * LANE_COUNT;
     private static final int SIGNAL_LENGTH = LAG_LENGTH + TILE_LENGTH * LANE_COUNT + LEAD_LENGTH;
-    private static final int PRODUCT_LENGTH = LAG_COUNT * LANE_COUNT;
 
     /** With the centered rows {@code w} and the residuals {@code e}. {@code B} lags a signal, and {@code F} leads it. */
     enum Signal {
@@ -63,9 +58,6 @@ final class HessianSweep {
     private static final List<Signal> BACKWARD_SIGNALS =
             List.of(Signal.U, Signal.FILTERED_U, Signal.FILTERED_Y, Signal.FILTERED_Z);
 
-    /** The sums of {@code left} at {@code leftLag} times {@code right} at {@link HessianLoops#LAG_COUNT} lags from {@link #RIGHT_LAG} on. */
-    private record Products(Signal left, int leftLag, Signal right) {}
-
     final CorrectedRows rows;
     private final int seedLength;
 
@@ -84,13 +76,15 @@ final class HessianSweep {
     private final int q;
     private final boolean hasMean;
     private final double mean;
-    private final double[] arWeights;
+    private final SweepKernel derivatives;
+    private final SweepKernel derivativeLags;
     private final double[] maWeights;
 
-    /** Each two consecutive elements have the same right signal. */
-    private final List<Products> products = new ArrayList<>();
+    private final SweepKernel forwardProducts;
+    private final SweepKernel outputProducts;
+    /** Has the rows of {@link LaggedProduct#getRow}. */
+    private final double[] productSums = new double[LaggedProduct.ROW_COUNT * LANE_COUNT];
 
-    private final double[] productSums;
     /** Shared with the sweeps that advance together, so that it stays in the cache. */
     private final double[] signals;
 
@@ -127,18 +121,11 @@ final class HessianSweep {
         q = model.getOrder().getMaLag();
         hasMean = model.hasMean();
         mean = model.getMean().hi();
-        arWeights = PaddedMatrices.fromVector(model.getArWeights());
+        derivatives = new SweepKernel(Operation.DERIVATIVES, model);
+        derivativeLags = new SweepKernel(Operation.DERIVATIVE_LAGS, model);
         maWeights = PaddedMatrices.fromVector(model.getMaWeights());
-        planProducts(Signal.Y, Signal.Y, 0, p);
-        if (p > 0 && q > 0) {
-            planProducts(Signal.Z, Signal.Y, 1 - q, p);
-            planProducts(Signal.U, Signal.Y, RIGHT_LAG, p + q + 1);
-        }
-        completePair();
-        planProducts(Signal.Z, Signal.Z, 0, q);
-        planProducts(Signal.U, Signal.Z, RIGHT_LAG, 2 * q + 1);
-        completePair();
-        productSums = new double[products.size() * PRODUCT_LENGTH];
+        forwardProducts = new SweepKernel(Operation.FORWARD_PRODUCTS, model);
+        outputProducts = new SweepKernel(Operation.OUTPUT_PRODUCTS, model);
         checkpoints = new double[(rows.getTileCount() + 1) * CHECKPOINT_LENGTH];
         elementSums = new double[hasMean ? SUMMED_SIGNALS.size() * TILE_LENGTH * LANE_COUNT : 0];
     }
@@ -174,18 +161,11 @@ final class HessianSweep {
 
     /** Returns the sum over the range of {@code left} at {@code leftLag} times {@code right} at {@code rightLag}. {@link Signal#U} must have the lag 0. */
     double sumProducts(Signal left, int leftLag, Signal right, int rightLag) {
-        int index = 0;
-        while (products.get(index).left != left
-                || products.get(index).right != right
-                || products.get(index).leftLag + rightLag - leftLag >= RIGHT_LAG + LAG_COUNT) {
-            index++;
-        }
-        int shift = leftLag - products.get(index).leftLag;
-        int firstIndex = index * PRODUCT_LENGTH + (rightLag - shift - RIGHT_LAG) * LANE_COUNT;
-        double sum = sumElements(productSums, firstIndex, LANE_COUNT);
+        LaggedProduct product = new LaggedProduct(left, right, rightLag - leftLag);
+        double sum = sumElements(productSums, product.getRow() * LANE_COUNT, LANE_COUNT);
         // Other lags of the same distance differ by the products at the end.
-        for (int i = Math.min(0, shift); left != Signal.U && i < Math.max(0, shift); i++) {
-            sum -= Math.signum(shift) * getLastValue(left, leftLag - i) * getLastValue(right, rightLag - i);
+        for (int i = 0; i < Math.min(leftLag, rightLag); i++) {
+            sum -= getLastValue(left, leftLag - i) * getLastValue(right, rightLag - i);
         }
         return sum;
     }
@@ -205,21 +185,6 @@ final class HessianSweep {
         int lane = rows.laneLength == 0 ? 0 : LANE_COUNT - 1;
         int endIndex = rows.getTileCount() * CHECKPOINT_LENGTH + (signal == Signal.Y ? 1 : 2) * LAG_LENGTH;
         return checkpoints[endIndex - lag * LANE_COUNT + lane];
-    }
-
-    /** Adds the products in which {@code right} lags {@code left} by {@code firstDistance} up to {@code endDistance}. */
-    private void planProducts(Signal left, Signal right, int firstDistance, int endDistance) {
-        for (int distance = firstDistance; distance < endDistance; distance += LAG_COUNT) {
-            // Only a backward signal has later steps.
-            products.add(new Products(
-                    left, left == Signal.U ? RIGHT_LAG - distance : Math.max(0, RIGHT_LAG - distance), right));
-        }
-    }
-
-    private void completePair() {
-        if (products.size() % 2 == 1) {
-            products.add(products.getLast());
-        }
     }
 
     private void seedForward() {
@@ -306,7 +271,7 @@ final class HessianSweep {
     /** Writes the checkpoint after {@code tile}. */
     private void computeCheckpoint(int tile) {
         int stepCount = rows.getStepCount(tile);
-        filterForward(tile, Math.max(0, stepCount - memoryLength));
+        filterForward(tile, Math.max(0, stepCount - memoryLength), Math.max(0, stepCount - LAG_STEP_COUNT));
         int firstIndex = (tile + 1) * CHECKPOINT_LENGTH;
         System.arraycopy(signals, Signal.Y.getIndex(stepCount - LAG_STEP_COUNT), checkpoints, firstIndex, LAG_LENGTH);
         System.arraycopy(
@@ -317,30 +282,22 @@ final class HessianSweep {
                 LAG_LENGTH);
     }
 
-    /** Runs {@code tile} from its checkpoint, and omits its steps before {@code firstStep}. */
-    private void filterForward(int tile, int firstStep) {
+    /** Runs {@code tile} from its checkpoint, and omits its steps before {@code firstStep}. It writes the signals from {@code storedStep} on. */
+    private void filterForward(int tile, int firstStep, int storedStep) {
         int firstIndex = tile * CHECKPOINT_LENGTH;
-        System.arraycopy(checkpoints, firstIndex, signals, Signal.Y.getIndex(firstStep - LAG_STEP_COUNT), LAG_LENGTH);
+        System.arraycopy(checkpoints, firstIndex, signals, Signal.Y.getIndex(storedStep - LAG_STEP_COUNT), LAG_LENGTH);
         System.arraycopy(
                 checkpoints,
                 firstIndex + LAG_LENGTH,
                 signals,
-                Signal.Z.getIndex(firstStep - LAG_STEP_COUNT),
+                Signal.Z.getIndex(storedStep - LAG_STEP_COUNT),
                 LAG_LENGTH);
         int tileIndex = rows.loadTile(tile, mean);
-        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-            HessianLoops.filterForward(
-                    arWeights,
-                    maWeights,
-                    mean,
-                    rows.block.values,
-                    tileIndex + firstStep * LANE_COUNT + lane,
-                    signals,
-                    Signal.U.getIndex(firstStep) + lane,
-                    Signal.Y.getIndex(firstStep) + lane,
-                    Signal.Z.getIndex(firstStep) + lane,
-                    rows.getStepCount(tile) - firstStep);
+        if (firstStep < storedStep) {
+            derivativeLags.runSteps(rows.block.values, tileIndex, signals, PaddedMatrices.ZERO, firstStep, storedStep);
         }
+        derivatives.runSteps(
+                rows.block.values, tileIndex, signals, PaddedMatrices.ZERO, storedStep, rows.getStepCount(tile));
         rows.releaseTile(tile, tileIndex);
     }
 
@@ -351,7 +308,7 @@ final class HessianSweep {
             Signal signal = BACKWARD_SIGNALS.get(i);
             System.arraycopy(signals, signal.getIndex(0), signals, signal.getIndex(stepCount), LEAD_LENGTH);
         }
-        filterForward(tile, 0);
+        filterForward(tile, 0, 0);
         if (addsSums && hasMean) {
             for (int i = 0; i < SUMMED_SIGNALS.size(); i++) {
                 VectorLoops.addMultiple(
@@ -364,19 +321,11 @@ final class HessianSweep {
             }
         }
         filterBackward(stepCount);
-        for (int i = 0; addsSums && i < products.size(); i += 2) {
-            Products first = products.get(i);
-            Products second = products.get(i + 1);
-            for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-                HessianLoops.addLaggedProducts(
-                        signals,
-                        first.left.getIndex(-first.leftLag) + lane,
-                        second.left.getIndex(-second.leftLag) + lane,
-                        first.right.getIndex(-RIGHT_LAG) + lane,
-                        stepCount,
-                        productSums,
-                        i * PRODUCT_LENGTH + lane);
-            }
+        if (addsSums && p + q > 0) {
+            forwardProducts.runSteps(PaddedMatrices.ZERO, 0, signals, productSums, 0, stepCount);
+        }
+        if (addsSums && q > 0) {
+            outputProducts.runSteps(PaddedMatrices.ZERO, 0, signals, productSums, 0, stepCount);
         }
     }
 

@@ -28,8 +28,15 @@ final class SweepKernel {
     private static final Map<Key, SweepLoop> GENERAL_LOOPS = new ConcurrentHashMap<>();
 
     /** Those that take most steps come first. */
-    private static final List<Operation> COMPILATION_ORDER =
-            List.of(Operation.BACKWARD, Operation.FORWARD, Operation.BACKWARD_SUMS, Operation.FORWARD_WITH_INPUTS);
+    private static final List<Operation> COMPILATION_ORDER = List.of(
+            Operation.BACKWARD,
+            Operation.FORWARD,
+            Operation.BACKWARD_SUMS,
+            Operation.DERIVATIVE_LAGS,
+            Operation.DERIVATIVES,
+            Operation.FORWARD_PRODUCTS,
+            Operation.OUTPUT_PRODUCTS,
+            Operation.FORWARD_WITH_INPUTS);
 
     private final double[] weights = new double[SweepLoop.WEIGHT_COUNT];
     private final SweepLoop loop;
@@ -62,7 +69,13 @@ final class SweepKernel {
             LoopCompiler.awaitCompilation(bindToZeros(getGeneralLoop(getGeneralKey(operation))), MAX_ROUND_COUNT);
         }
         for (Operation operation : COMPILATION_ORDER) {
-            for (int q = operation == Operation.BACKWARD ? 1 : 0; q <= MAX_Q; q++) {
+            // Without MA terms, these have few steps or none.
+            int firstQ = operation == Operation.BACKWARD
+                            || operation == Operation.DERIVATIVE_LAGS
+                            || operation == Operation.OUTPUT_PRODUCTS
+                    ? 1
+                    : 0;
+            for (int q = firstQ; q <= MAX_Q; q++) {
                 for (int p = 0; p <= MAX_P; p++) {
                     idleWait.waitUntilIdle();
                     getLoop(Key.of(operation, p, q, hasMean)).compile();
@@ -102,7 +115,7 @@ final class SweepKernel {
     }
 
     private static IntConsumer bindToZeros(SweepLoop loop) {
-        double[] zeros = new double[(LoopCompiler.MAX_STEP_COUNT + SweepLoop.STATE_ROW_COUNT) * LANE_COUNT];
+        double[] zeros = new double[HessianSweep.SIGNAL_ARRAY_LENGTH];
         return stepCount -> loop.runSteps(zeros, zeros, 0, zeros, zeros, 0, stepCount * LANE_COUNT);
     }
 }

@@ -3,7 +3,10 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.series.ChunkValues.SPECIES;
 
-/** A generated loop over consecutive steps of a {@link BlockSweep}. The buffers have one <i>row</i> of all lanes for each step, lag or sum. */
+import io.arimadb.model.likelihood.filter.HessianSweep.Signal;
+import java.util.List;
+
+/** A generated loop over consecutive steps of a {@link BlockSweep} or a {@link HessianSweep}. The buffers have one <i>row</i> of all lanes for each step, lag or sum. */
 interface SweepLoop {
     int MAX_P = 5;
     int MAX_Q = ResidualBasis.CORE_SIZE;
@@ -31,10 +34,22 @@ interface SweepLoop {
         /** Replaces the signals {@code e} by {@code u = e / theta(F)}. Continues from the signals at the end index. */
         BACKWARD,
         /** As {@link #BACKWARD}, and writes the sums to the state. */
-        BACKWARD_SUMS;
+        BACKWARD_SUMS,
+        /** Writes the residuals, {@code y} and {@code z} to their {@link HessianSweep.Signal}s. Continues from the signals before the first index. */
+        DERIVATIVES,
+        /** As {@link #DERIVATIVES} without its stores. It reads and replaces only the lags of {@code y} and {@code z}, before the end index. */
+        DERIVATIVE_LAGS,
+        /** Adds the {@link LaggedProduct}s of {@code y} and {@code z} to the state. */
+        FORWARD_PRODUCTS,
+        /** The same for those with {@code u}. */
+        OUTPUT_PRODUCTS;
+
+        boolean sumsProducts() {
+            return this == FORWARD_PRODUCTS || this == OUTPUT_PRODUCTS;
+        }
 
         boolean isForward() {
-            return this == FORWARD || this == FORWARD_WITH_INPUTS;
+            return this != BACKWARD && this != BACKWARD_SUMS;
         }
     }
 
@@ -43,18 +58,33 @@ interface SweepLoop {
         /** AVX2 has 16 registers, and a step needs two for its temporaries. */
         private static final int MAX_LIVE_VECTOR_COUNT = 14;
 
-        /** Omits the terms that {@code operation} does not use. */
+        /** Omits the terms that {@code operation} does not use. The derivatives run in one pass of a fit, so two orders share each of their loops. */
         static Key of(Operation operation, int p, int q, boolean hasMean) {
-            return operation == Operation.BACKWARD
-                    ? new Key(operation, 0, q, false)
-                    : new Key(operation, p, q, hasMean);
+            return switch (operation) {
+                case FORWARD, FORWARD_WITH_INPUTS, BACKWARD_SUMS -> new Key(operation, p, q, hasMean);
+                case BACKWARD -> new Key(operation, 0, q, false);
+                case DERIVATIVES, DERIVATIVE_LAGS -> new Key(operation, p | 1, q, hasMean);
+                case FORWARD_PRODUCTS, OUTPUT_PRODUCTS -> new Key(operation, p, q, false);
+            };
+        }
+
+        /** Requires {@link Operation#sumsProducts}. */
+        List<LaggedProduct> listProducts() {
+            return LaggedProduct.listProducts(p, q).stream()
+                    .filter(product -> (product.left() == Signal.U) == (operation == Operation.OUTPUT_PRODUCTS))
+                    .toList();
         }
 
         /** Returns the lanes of one call. Several vectors hide the latency of each other's recurrence, if all stay in registers. */
         int getLaneCount() {
             int meanCount = hasMean ? 1 : 0;
-            int weightCount = (operation.isForward() ? p : 0) + q + meanCount;
-            int stateCount = operation == Operation.BACKWARD_SUMS ? Math.max(p, q) + 1 + p + q + meanCount : p + q;
+            int weightCount = operation.sumsProducts() ? 0 : (operation.isForward() ? p : 0) + q + meanCount;
+            int stateCount = switch (operation) {
+                case FORWARD, FORWARD_WITH_INPUTS, BACKWARD -> p + q;
+                case BACKWARD_SUMS -> Math.max(p, q) + 1 + p + q + meanCount;
+                case DERIVATIVES, DERIVATIVE_LAGS -> Math.max(p, q) + q;
+                case FORWARD_PRODUCTS, OUTPUT_PRODUCTS -> listProducts().size() + p + q;
+            };
             int vectorCount = Integer.highestOneBit((MAX_LIVE_VECTOR_COUNT - weightCount) / Math.max(1, stateCount));
             return Math.clamp((long) vectorCount * SPECIES.length(), SPECIES.length(), LANE_COUNT);
         }

@@ -9,9 +9,11 @@ import static io.arimadb.model.series.ChunkValues.SPECIES;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.util.Objects.requireNonNull;
 
 import io.arimadb.model.kernel.InstructionSet.Operator;
 import io.arimadb.model.kernel.LoopCompiler;
+import io.arimadb.model.likelihood.filter.HessianSweep.Signal;
 import io.arimadb.model.likelihood.filter.SweepLoop.Operation;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -20,6 +22,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,15 +52,23 @@ final class SweepLoopGenerator {
     /** Empty without a mean. */
     private final int[] mean;
 
-    /** The index in the state, for the first lane, to which each variable is written after the loop. */
-    private final Map<Integer, Integer> stateIndexesBySlot = new LinkedHashMap<>();
+    /** The address to which each variable is written after the loop. */
+    private final Map<Integer, Runnable> finalAddressesBySlot = new LinkedHashMap<>();
+
+    /** The slots of a signal at {@code latestStep}, relative to the loop's step, and at the steps before it. */
+    private record Factors(int latestStep, int latest, int[] lags) {
+        int getSlot(int step) {
+            return step == latestStep ? latest : lags[latestStep - 1 - step];
+        }
+    }
 
     private SweepLoopGenerator(SweepLoop.Key key, CodeBuilder code) {
         this.key = key;
         this.code = code;
         index = code.allocateLocal(TypeKind.INT);
-        arWeights = emitEach(key.operation().isForward() ? key.p() : 0, this::emitWeight);
-        maWeights = emitEach(key.q(), i -> emitWeight(SweepLoop.MA_WEIGHTS + i));
+        boolean filters = !key.operation().sumsProducts();
+        arWeights = emitEach(filters && key.operation().isForward() ? key.p() : 0, this::emitWeight);
+        maWeights = emitEach(filters ? key.q() : 0, i -> emitWeight(SweepLoop.MA_WEIGHTS + i));
         mean = emitEach(key.hasMean() ? 1 : 0, _ -> emitWeight(SweepLoop.MEAN_WEIGHT));
     }
 
@@ -80,7 +92,13 @@ final class SweepLoopGenerator {
         boolean isForward = key.operation().isForward();
         List<Runnable> steps = new ArrayList<>();
         for (int lane = 0; lane < key.getLaneCount(); lane += SPECIES.length()) {
-            steps.add(isForward ? prepareForwardStep(lane) : prepareBackwardStep(lane));
+            steps.add(
+                    switch (key.operation()) {
+                        case FORWARD, FORWARD_WITH_INPUTS -> prepareForwardStep(lane);
+                        case BACKWARD, BACKWARD_SUMS -> prepareBackwardStep(lane);
+                        case DERIVATIVES, DERIVATIVE_LAGS -> prepareDerivativeStep(lane);
+                        case FORWARD_PRODUCTS, OUTPUT_PRODUCTS -> prepareProductStep(lane);
+                    });
         }
         if (isForward) {
             Label loopStart = code.iload(FIRST_INDEX).istore(index).newBoundLabel();
@@ -92,8 +110,7 @@ final class SweepLoopGenerator {
             steps.forEach(Runnable::run);
             code.iinc(index, -LANE_COUNT).iload(index).iload(FIRST_INDEX).if_icmpge(loopStart);
         }
-        stateIndexesBySlot.forEach(
-                (slot, stateIndex) -> VECTOR.emitStore(code, slot, () -> emitStateAddress(stateIndex)));
+        finalAddressesBySlot.forEach((slot, address) -> VECTOR.emitStore(code, slot, address));
         code.return_();
     }
 
@@ -107,7 +124,7 @@ final class SweepLoopGenerator {
             for (int i = 0; i < key.p(); i++) {
                 sum = emitCall(MULTIPLY_ADD, arWeights[i], values[i], sum);
             }
-            int residual = emitMaFilter(sum, residuals);
+            int residual = emitFilter(sum, maWeights, residuals);
             VECTOR.emitStore(code, residual, () -> emitSignalAddress(index, lane));
             emitShift(values, value);
             emitShift(residuals, residual);
@@ -124,7 +141,7 @@ final class SweepLoopGenerator {
         int[] maSums = emitSums(SweepLoop.MA_SUMS, hasSums ? key.q() : 0, lane);
         return () -> {
             int residual = emitSignal(index, lane);
-            int output = emitMaFilter(residual, outputs);
+            int output = emitFilter(residual, maWeights, outputs);
             if (key.q() > 0) {
                 VECTOR.emitStore(code, output, () -> emitSignalAddress(index, lane));
             }
@@ -140,11 +157,69 @@ final class SweepLoopGenerator {
         };
     }
 
+    /** As {@link #prepareForwardStep}. */
+    private Runnable prepareDerivativeStep(int lane) {
+        int[] yLags = emitDerivativeLags(Signal.Y, Math.max(key.p(), key.q()), lane);
+        int[] zLags = emitDerivativeLags(Signal.Z, key.q(), lane);
+        return () -> {
+            int y = emitFilter(emitValue(lane), maWeights, yLags);
+            int residual = emitFilter(y, arWeights, yLags);
+            int z = emitFilter(residual, maWeights, zLags);
+            if (key.operation() == Operation.DERIVATIVES) {
+                VECTOR.emitStore(code, y, () -> emitSignalAddress(index, Signal.Y.getIndex(0) + lane));
+                VECTOR.emitStore(code, residual, () -> emitSignalAddress(index, Signal.U.getIndex(0) + lane));
+                VECTOR.emitStore(code, z, () -> emitSignalAddress(index, Signal.Z.getIndex(0) + lane));
+            }
+            emitShift(yLags, y);
+            emitShift(zLags, z);
+        };
+    }
+
+    /** As {@link #prepareForwardStep}. A step loads only the latest factor of each signal, and keeps the others from the steps before. */
+    private Runnable prepareProductStep(int lane) {
+        List<LaggedProduct> products = key.listProducts();
+        Map<Signal, IntSummaryStatistics> stepsBySignal = new EnumMap<>(Signal.class);
+        for (LaggedProduct product : products) {
+            stepsBySignal
+                    .computeIfAbsent(product.left(), _ -> new IntSummaryStatistics())
+                    .accept(product.getLeftStep());
+            stepsBySignal
+                    .computeIfAbsent(product.right(), _ -> new IntSummaryStatistics())
+                    .accept(product.getRightStep());
+        }
+        Map<Signal, Factors> factors = new EnumMap<>(Signal.class);
+        stepsBySignal.forEach((signal, steps) -> factors.put(
+                signal,
+                new Factors(
+                        steps.getMax(),
+                        code.allocateLocal(TypeKind.REFERENCE),
+                        emitEach(
+                                steps.getMax() - steps.getMin(),
+                                i -> emitSignal(FIRST_INDEX, signal.getIndex(steps.getMax() - 1 - i) + lane)))));
+        int[] sums = emitEach(products.size(), i -> emitLag(products.get(i).getRow() * LANE_COUNT + lane));
+        return () -> {
+            factors.forEach((signal, own) -> code.aload(emitSignal(index, signal.getIndex(own.latestStep) + lane))
+                    .astore(own.latest));
+            for (int i = 0; i < sums.length; i++) {
+                LaggedProduct product = products.get(i);
+                Factors lefts = requireNonNull(factors.get(product.left()));
+                int left = lefts.getSlot(product.getLeftStep());
+                int right = requireNonNull(factors.get(product.right())).getSlot(product.getRightStep());
+                // One of the two is the latest of its signal.
+                int sum = left == lefts.latest
+                        ? emitCall(MULTIPLY_ADD, left, right, sums[i])
+                        : emitCall(MULTIPLY_ADD, right, left, sums[i]);
+                code.aload(sum).astore(sums[i]);
+            }
+            factors.values().forEach(own -> emitShift(own.lags, own.latest));
+        };
+    }
+
     /** The latest lag comes last, so that one step waits for only one operation of the step before. */
-    private int emitMaFilter(int input, int[] lags) {
+    private int emitFilter(int input, int[] weights, int[] lags) {
         int sum = input;
-        for (int i = key.q() - 1; i >= 0; i--) {
-            sum = emitCall(MULTIPLY_ADD, maWeights[i], lags[i], sum);
+        for (int i = weights.length - 1; i >= 0; i--) {
+            sum = emitCall(MULTIPLY_ADD, weights[i], lags[i], sum);
         }
         return sum;
     }
@@ -165,14 +240,27 @@ final class SweepLoopGenerator {
         return emitEach(count, i -> {
             VECTOR.emitBroadcast(code, code::dconst_0);
             int slot = storeVector();
-            stateIndexesBySlot.put(slot, (firstRow + i) * LANE_COUNT + lane);
+            finalAddressesBySlot.put(slot, () -> emitStateAddress((firstRow + i) * LANE_COUNT + lane));
             return slot;
         });
     }
 
     private int emitLag(int stateIndex) {
-        int slot = emitLoad(() -> emitStateAddress(stateIndex));
-        stateIndexesBySlot.put(slot, stateIndex);
+        return emitUpdatedVariable(() -> emitStateAddress(stateIndex));
+    }
+
+    private int[] emitDerivativeLags(Signal signal, int count, int lane) {
+        return emitEach(
+                count,
+                i -> key.operation() == Operation.DERIVATIVES
+                        ? emitSignal(FIRST_INDEX, signal.getIndex(-1 - i) + lane)
+                        : emitUpdatedVariable(() -> emitSignalAddress(END_INDEX, signal.getIndex(-1 - i) + lane)));
+    }
+
+    /** Loads a variable that is written back to {@code address} after the loop. */
+    private int emitUpdatedVariable(Runnable address) {
+        int slot = emitLoad(address);
+        finalAddressesBySlot.put(slot, address);
         return slot;
     }
 

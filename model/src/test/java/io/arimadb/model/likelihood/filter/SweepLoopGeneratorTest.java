@@ -11,11 +11,12 @@ import static io.arimadb.model.likelihood.filter.SweepLoop.SQUARE_SUM;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.likelihood.filter.HessianSweep.Signal;
 import io.arimadb.model.likelihood.filter.SweepLoop.Key;
 import io.arimadb.model.likelihood.filter.SweepLoop.Operation;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -54,13 +55,15 @@ class SweepLoopGeneratorTest {
         }
     }
 
-    /** Returns the signals, followed by the sums that {@code resultKey} defines. */
+    /** Returns the results that {@code resultKey} defines. */
     private static double[] runLoop(SweepLoop loop, Key key, Key resultKey, double[] weights, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         double[] values = random.doubles(VALUE_OFFSET + STEP_COUNT * LANE_COUNT).toArray();
-        double[] signals = random.doubles((STEP_COUNT + MAX_P) * LANE_COUNT).toArray();
-        double[] state = random.doubles(SweepLoop.STATE_ROW_COUNT * LANE_COUNT).toArray();
-        int[] steps = key.operation().isForward() ? new int[] {0, SPLIT_STEP, STEP_COUNT} : new int[] {0, STEP_COUNT};
+        double[] signals = random.doubles(HessianSweep.SIGNAL_ARRAY_LENGTH).toArray();
+        double[] state = random.doubles(LaggedProduct.ROW_COUNT * LANE_COUNT).toArray();
+        int[] steps = key.operation().isForward() && key.operation() != Operation.DERIVATIVE_LAGS
+                ? new int[] {0, SPLIT_STEP, STEP_COUNT}
+                : new int[] {0, STEP_COUNT};
         for (int i = 1; i < steps.length; i++) {
             for (int lane = 0; lane < LANE_COUNT; lane += key.getLaneCount()) {
                 loop.runSteps(
@@ -73,15 +76,27 @@ class SweepLoopGeneratorTest {
                         steps[i] * LANE_COUNT + lane);
             }
         }
-        return DoubleStream.concat(
-                        Arrays.stream(signals),
-                        IntStream.range(0, state.length)
-                                .filter(index -> definesSum(resultKey, index / LANE_COUNT))
-                                .mapToDouble(index -> state[index]))
-                .toArray();
+        if (key.operation() == Operation.DERIVATIVE_LAGS) {
+            return Doubles.concat(
+                    copyLags(signals, Signal.Y, Math.max(resultKey.p(), resultKey.q())),
+                    copyLags(signals, Signal.Z, resultKey.q()));
+        }
+        return Doubles.concat(
+                signals,
+                IntStream.range(0, state.length)
+                        .filter(index -> definesSum(resultKey, index / LANE_COUNT))
+                        .mapToDouble(index -> state[index])
+                        .toArray());
+    }
+
+    private static double[] copyLags(double[] signals, Signal signal, int lagCount) {
+        return Arrays.copyOfRange(signals, signal.getIndex(STEP_COUNT - lagCount), signal.getIndex(STEP_COUNT));
     }
 
     private static boolean definesSum(Key key, int row) {
+        if (key.operation().sumsProducts()) {
+            return key.listProducts().stream().anyMatch(product -> product.getRow() == row);
+        }
         return key.operation() == Operation.BACKWARD_SUMS
                 && (row == SQUARE_SUM
                         || (row == OUTPUT_SUM && key.hasMean())
