@@ -47,7 +47,8 @@ final class SegmentPatches {
             cost += (neighborCount + 1.0) * (length + 2 * overlapLength)
                     + HESSIAN_COST * (length + HESSIAN_ROWS_PER_OVERLAP_ROW * overlapLength);
         }
-        return cost < (double) neighborCount * rowCount ? Optional.of(patches) : Optional.empty();
+        // The differences of one order share no read with the others, which costs about one evaluation.
+        return cost < (neighborCount + 1.0) * rowCount ? Optional.of(patches) : Optional.empty();
     }
 
     private static void addPatch(List<Patch> patches, int firstRow, int endRow) {

@@ -4,22 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.Neighborhood;
+import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
+import io.arimadb.model.series.TaskInput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +137,18 @@ class NeighborhoodTaskTest {
     }
 
     @Test
+    void bitsDependNeitherOnTheOtherTasksNorOnTheVectorWidth() throws IOException {
+        String expected = formatSums(false);
+
+        assertThat(formatSums(true)).isEqualTo(expected);
+        assertThat(NarrowVectors.runMain(NeighborhoodTaskTest.class, 16)).contains(expected);
+    }
+
+    public static void main(String[] arguments) {
+        System.out.println(formatSums(true));
+    }
+
+    @Test
     void secondVersionHasNoSuchPass() {
         FilterCase testCase =
                 FilterCase.simulate("(1,1,1)", "0.5 0.4", ROW_COUNT).withGaps(0.01, 1);
@@ -138,6 +156,37 @@ class NeighborhoodTaskTest {
 
         assertThat(filter.evaluateNeighborhood(testCase.getPreciseCoefficients(), listNeighbors(testCase)))
                 .isEmpty();
+    }
+
+    /** Returns the sums of tasks with different differences and histories on one chunk. */
+    private static String formatSums(boolean sharesPass) {
+        List<FilterCase> cases = List.of(
+                FilterCase.simulate("(2,1,1)", "0.5 -0.3 -0.6 0.1", 22_003),
+                FilterCase.simulate("(1,2,2)", "0.5 -1.2 0.4", 1),
+                FilterCase.simulate("(3,1,0)", "0.5 -0.3 0.2", 1),
+                FilterCase.simulate("(1,1,3)", "0.5 0.6 0.4 0.2", 1));
+        SeriesRows rows = cases.getFirst().withGaps(0.01, 1).withGaps(0.01, 48).getRows();
+        ChunkValues chunk = ChunkValues.copyOf(rows.slice(5000, rows.getRowCount()));
+        List<TaskInput> inputs = new ArrayList<>();
+        for (FilterCase testCase : cases) {
+            FilterTask filter = new FilterTask(
+                    testCase.spec(),
+                    Stream.concat(Stream.<DD[]>of(testCase.getPreciseCoefficients()), listNeighbors(testCase).stream())
+                            .map(point -> ImmutableDoubleArray.copyOf(Precision.COMPENSATED.encodeNumbers(point)))
+                            .toList(),
+                    Precision.DOUBLE,
+                    FilterTask.Mode.SEEDED_SUMS,
+                    inputs.size() == 2 ? 4096 : 512,
+                    rows.getRowCount(),
+                    EstimatorVersion.THIRD);
+            SeriesRows history = rows.slice(5000 - filter.historyLength(), 5000);
+            inputs.add(new TaskInput(new NeighborhoodTask(filter, 2, 1000), 5000, history, new double[0]));
+        }
+        return Lists.partition(inputs, sharesPass ? inputs.size() : 1).stream()
+                .flatMap(batch -> ChunkOperations.execute(chunk, batch).stream())
+                .map(result -> Arrays.toString(result.sums()))
+                .toList()
+                .toString();
     }
 
     private Neighborhood assertChangesMatch(FilterCase testCase, int chunkRowCount, double tolerance) {
