@@ -37,6 +37,9 @@ public final class ChunkValues {
     private static final ValueLayout.OfLong STEP_CODES =
             ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+    /** In steps. */
+    private static final int MASK_TILE_LENGTH = 512;
+
     private final List<ChunkColumn> columns;
     private final MemorySegment mask;
     private final int rowCount;
@@ -219,14 +222,26 @@ public final class ChunkValues {
 
     /** Returns the number of rows that are not readings. */
     public int countFilledRows() {
-        int count = 0;
-        int stepCount = hasMask() ? getLaneLength() : 0;
-        for (int step = 0; step < stepCount; step++) {
-            // The code of a filled row has exactly one bit.
-            count += Long.bitCount(mask.getAtIndex(STEP_CODES, step));
+        if (!hasMask()) {
+            return 0;
         }
-        for (long element = (long) stepCount * LANE_COUNT; element < mask.byteSize(); element++) {
-            count += mask.get(JAVA_BYTE, element) == RowMask.READING ? 0 : 1;
+        int laneRowCount = getLaneLength() * LANE_COUNT;
+        int count = 0;
+        long[] tile = new long[MASK_TILE_LENGTH];
+        for (int step = 0; step < getLaneLength(); step += tile.length) {
+            count += countBits(tile, readStepCodes(step, tile));
+        }
+        for (byte code : readMask(laneRowCount, rowCount - laneRowCount)) {
+            count += Integer.bitCount(code);
+        }
+        return count;
+    }
+
+    /** The code of a filled row has exactly one bit. */
+    private static int countBits(long[] stepCodes, int stepCount) {
+        int count = 0;
+        for (int i = 0; i < stepCount; i++) {
+            count += Long.bitCount(stepCodes[i]);
         }
         return count;
     }
@@ -234,14 +249,25 @@ public final class ChunkValues {
     /** Writes the codes of the lanes' filled rows to {@code codes}, in row order. */
     private void copyLaneCodes(byte[] codes) {
         int laneLength = getLaneLength();
-        for (int step = 0; step < laneLength; step++) {
-            long stepCodes = mask.getAtIndex(STEP_CODES, step);
-            if (stepCodes != 0) {
-                for (int lane = 0; lane < LANE_COUNT; lane++) {
-                    codes[lane * laneLength + step] = (byte) (stepCodes >>> (lane * Byte.SIZE));
+        long[] tile = new long[MASK_TILE_LENGTH];
+        for (int step = 0; step < laneLength; step += tile.length) {
+            int stepCount = readStepCodes(step, tile);
+            for (int i = 0; i < stepCount; i++) {
+                for (int lane = 0; lane < LANE_COUNT && tile[i] != 0; lane++) {
+                    codes[lane * laneLength + step + i] = (byte) (tile[i] >>> (lane * Byte.SIZE));
                 }
             }
         }
+    }
+
+    /**
+     * Copies the {@link #STEP_CODES} from {@code firstStep} on to {@code tile}, and returns their count. C2 has deoptimized and recompiled a method with
+     * loops over the segment itself for every chunk (journal/slow-roots-with-gaps.md).
+     */
+    private int readStepCodes(int firstStep, long[] tile) {
+        int stepCount = Math.min(tile.length, getLaneLength() - firstStep);
+        MemorySegment.copy(mask, STEP_CODES, (long) firstStep * Long.BYTES, tile, 0, stepCount);
+        return stepCount;
     }
 
     static long getElementIndex(int row, int laneLength) {
