@@ -56,26 +56,34 @@ final class ChunkBalancer {
     }
 
     /** A build that fails is planned again in a later round. */
-    void runRound(WorkerSet workers) {
+    void runRound(WorkerSet workers, boolean isPreloading) {
         long nanos = cluster.getScheduler().getClock().getNanos();
         if (nanos - nextRoundNanos < 0) {
             return;
         }
         List<Series> activeSeries = listActiveSeries(workers, nanos);
-        boolean isIdle = lastUseNanosBySeries.values().stream().allMatch(useNanos -> nanos - useNanos >= QUIET_NANOS);
+        boolean isIdle = isPreloading
+                || lastUseNanosBySeries.values().stream().allMatch(useNanos -> nanos - useNanos >= QUIET_NANOS);
         SeriesRoles roles = new SeriesRoles(workers, limitCapacities(workers, activeSeries));
         for (Series series : activeSeries) {
-            // A second copy would cost a call to every source, and leave its worker once the block has replicas.
-            if (sortedRanges.isSorting(series.table, cluster)) {
+            // During a sort, a second copy would cost a call to every source. Just after it, the copy would slow the
+            // first search.
+            boolean hasUncommittedSort = sortedRanges.hasUncommittedSort(series.table, cluster);
+            if (sortedRanges.isSorting(series.table) || (hasUncommittedSort && !isIdle)) {
                 continue;
             }
             BlockLayout layout = sortedRanges.getLayout(series.table, cluster);
             Map<Chunk, List<Integer>> replicas = layout.findReplicas(series.chunks);
+            // The replication of sorted blocks takes half a minute. Meanwhile, only the chunks that have one are
+            // copied.
+            List<Chunk> copiedChunks = hasUncommittedSort
+                    ? series.chunks.stream().filter(replicas::containsKey).toList()
+                    : series.chunks;
             Map<Integer, List<Chunk>> batches;
             synchronized (registry) {
                 series.chunks.forEach(chunk -> chunk.replicaIds = replicas.getOrDefault(chunk, List.of()));
                 roles.assignRoles(series.chunks);
-                batches = selectBatches(series.chunks, workers, isIdle);
+                batches = selectBatches(copiedChunks, workers, isIdle);
             }
             startBuilds(layout, batches, workers);
         }

@@ -46,6 +46,7 @@ public final class ChunkMaintenance implements AutoCloseable {
 
     private final Map<ListenableFuture<?>, LongPredicate> tablesByPendingInventory = new ConcurrentHashMap<>();
     private volatile LongPredicate isDriven = _ -> false;
+    private volatile boolean isPreloading;
     private volatile boolean isClosed;
 
     /** Starts the work, on no table and without blocking. {@code roundListener} runs four times a second, and {@code removalListener} after chunks have left {@code registry}. */
@@ -71,6 +72,11 @@ public final class ChunkMaintenance implements AutoCloseable {
                 .startTimeout(adoptChunks(cluster.getWorkers().getLiveWorkers(), addedTables), INVENTORY_TIMEOUT);
         tablesByPendingInventory.put(inventory, addedTables);
         inventory.addListener(() -> tablesByPendingInventory.remove(inventory), directExecutor());
+    }
+
+    /** While {@code value} is true, open series do not slow the building of second copies. */
+    public void setPreloading(boolean value) {
+        isPreloading = value;
     }
 
     /** Waits until the workers have listed the table's chunks, so that a new driver does not build them again. */
@@ -111,7 +117,7 @@ public final class ChunkMaintenance implements AutoCloseable {
             removalListener.run();
         }
         dropOutdatedChunks(workers);
-        balancer.runRound(workers);
+        balancer.runRound(workers, isPreloading);
     }
 
     private synchronized void adoptChunksOfNewWorkers(WorkerSet workers) {

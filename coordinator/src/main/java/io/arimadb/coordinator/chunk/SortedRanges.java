@@ -99,11 +99,14 @@ public final class SortedRanges {
         sortsByTableId.remove(sort.base.id(), sort);
     }
 
-    /** Returns whether ranges of the table are being sorted, or have a sorted block that is not committed yet. */
-    boolean isSorting(TableSnapshot table, ChunkCluster cluster) {
+    boolean isSorting(TableSnapshot table) {
+        return runningSortsByTableId.containsKey(table.id());
+    }
+
+    /** Returns whether ranges of the table have a sorted block that is not committed yet. */
+    boolean hasUncommittedSort(TableSnapshot table, ChunkCluster cluster) {
         Sort sort = sortsByTableId.get(table.id());
-        return runningSortsByTableId.containsKey(table.id())
-                || (sort != null && cluster.catalog().getLocalState().isTransactionOpen(sort.getTransactionId()));
+        return sort != null && cluster.catalog().getLocalState().isTransactionOpen(sort.getTransactionId());
     }
 
     /** Counts a series as open until the result is run. Clustering replicates slowly meanwhile. */

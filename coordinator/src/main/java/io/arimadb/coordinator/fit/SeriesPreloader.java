@@ -211,6 +211,7 @@ final class SeriesPreloader implements AutoCloseable {
         // The optimizer computes for long stretches, which on a virtual thread would delay I/O.
         Thread thread = Thread.ofPlatform().daemon().name("preload").start(action);
         try {
+            seriesSource.setPreloading(true);
             while (!thread.join(INTERVAL.dividedBy(5))) {
                 if (hasLongSearch(catalog.getLocalState())) {
                     return false;
@@ -218,6 +219,7 @@ final class SeriesPreloader implements AutoCloseable {
             }
             return true;
         } finally {
+            seriesSource.setPreloading(false);
             thread.interrupt();
             thread.join();
         }

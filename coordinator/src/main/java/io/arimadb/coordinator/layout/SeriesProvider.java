@@ -124,6 +124,11 @@ public final class SeriesProvider implements SeriesSource {
     }
 
     @Override
+    public void setPreloading(boolean isPreloading) {
+        maintenance.setPreloading(isPreloading);
+    }
+
+    @Override
     public boolean areWorkersJoining() {
         return cluster.getWorkers().getLiveWorkers().size()
                         < cluster.membership().getWorkers().size()

@@ -23,6 +23,9 @@ public interface SeriesSource extends AutoCloseable {
     /** Counts a series that another driver has opened until the result is run, so that this leader's maintenance yields to it. */
     Runnable trackRemoteSeries();
 
+    /** Tells whether a preload runs. No long search then does, so second copies are built as on an idle cluster. */
+    default void setPreloading(boolean isPreloading) {}
+
     /** Returns whether this driver is new, and has not heard from some workers yet. */
     boolean areWorkersJoining();
 

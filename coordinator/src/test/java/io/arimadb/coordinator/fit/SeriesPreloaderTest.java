@@ -65,6 +65,7 @@ class SeriesPreloaderTest {
 
     private SeriesSource createSource() {
         return Reflection.newProxy(SeriesSource.class, (_, method, arguments) -> switch (method.getName()) {
+            case "setPreloading" -> null;
             case "areWorkersJoining" -> false;
             case "getChunkMemoryBytes" -> Long.MAX_VALUE;
             default -> throw startBuilds((SeriesRequest) arguments[0]);

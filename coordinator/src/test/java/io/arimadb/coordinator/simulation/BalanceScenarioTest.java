@@ -156,6 +156,22 @@ class BalanceScenarioTest {
         assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount)).isBetween(2 * chunkCount, 21 * chunkCount / 10);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyThePreloadOfAnOpenSeriesLetsSecondCopiesBeBuiltAtFullSpeed(boolean isPreloading) {
+        cluster.workers.forEach(worker -> worker.chunks.spareCapacity = 0);
+        loadTable();
+        var _ = acquireChunks();
+        cluster.loop.runFor(Duration.ofSeconds(2));
+
+        leader.chunkMaintenance.setPreloading(isPreloading);
+        cluster.workers.forEach(worker -> worker.chunks.spareCapacity = Integer.MAX_VALUE);
+        cluster.loop.runFor(Duration.ofSeconds(10));
+
+        assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount) >= 2L * WORKER_COUNT * CHUNKS_PER_WORKER)
+                .isEqualTo(isPreloading);
+    }
+
     @Test
     void unusedSeriesLosesItsSecondCopies() {
         loadTable();
@@ -194,13 +210,7 @@ class BalanceScenarioTest {
 
     /** Runs a stand-in for a summary on the chunks that match {@code isSelected}, and returns their workers by index. */
     private Map<Integer, Integer> runSummary(IntPredicate isSelected) {
-        var plan = leader.maintenance
-                .getPlans()
-                .getPlan(table.getSnapshot(), "analyst", cluster.catalog.read().getChunkRows());
-        List<Chunk> chunks = leader.registry.acquireChunks(
-                table.getSnapshot(),
-                1,
-                plan.stream().filter(interval -> interval.rowCount() > 0).toList());
+        List<Chunk> chunks = acquireChunks();
         Map<Integer, Integer> workerIds = new HashMap<>();
         var job = leader.dispatcher.startJob(
                 new SeriesContext(table.getSnapshot(), UserIdentity.FIRST_ADMINISTRATOR, TIMEOUT, _ -> {}),
@@ -238,6 +248,16 @@ class BalanceScenarioTest {
         cluster.loop.runUntil(job::isDone, TIMEOUT);
         leader.registry.releaseChunks(chunks);
         return workerIds;
+    }
+
+    private List<Chunk> acquireChunks() {
+        var plan = leader.maintenance
+                .getPlans()
+                .getPlan(table.getSnapshot(), "analyst", cluster.catalog.read().getChunkRows());
+        return leader.registry.acquireChunks(
+                table.getSnapshot(),
+                1,
+                plan.stream().filter(interval -> interval.rowCount() > 0).toList());
     }
 
     private long sumOverWorkers(ToLongFunction<SimulatedChunkService> counter) {

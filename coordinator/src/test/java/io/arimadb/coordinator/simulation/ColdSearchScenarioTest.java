@@ -6,7 +6,9 @@ import com.google.common.collect.Lists;
 import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,25 @@ class ColdSearchScenarioTest {
 
         assertThat(earlyBuildCount).isEqualTo(chunkCount);
         assertThat(countBuiltChunks()).isGreaterThanOrEqualTo(2L * chunkCount);
+    }
+
+    @Test
+    void secondCopiesOfAPreloadWaitOnlyUntilAllRangesAreSorted() {
+        SimulatedTable.Insert load = writes.drawLoad(true);
+        startSearch(load, true);
+        NavigableMap<Integer, Long> buildCountsByBlockCount = new TreeMap<>();
+
+        cluster.loop.runUntil(
+                () -> {
+                    buildCountsByBlockCount.putIfAbsent(cluster.blockContents.size(), countBuiltChunks());
+                    return table.getSnapshot().blocksById().size()
+                            != load.blocks().size();
+                },
+                TIMEOUT);
+
+        int chunkCount = table.getSnapshot().blocksById().size();
+        assertThat(buildCountsByBlockCount.lastEntry().getValue()).isLessThanOrEqualTo(chunkCount);
+        assertThat(countBuiltChunks()).isGreaterThan(chunkCount);
     }
 
     /** {@code ClusteredSearchTest} counts the same work on real processes, where it needs a minimum hedge delay. */
@@ -105,8 +126,13 @@ class ColdSearchScenarioTest {
     }
 
     private SimulatedSearch startSearch(SimulatedTable.Insert load) {
+        return startSearch(load, false);
+    }
+
+    private SimulatedSearch startSearch(SimulatedTable.Insert load, boolean isPreloading) {
         table.runTransaction(List.of(load));
         SimulatedLeader leader = new SimulatedLeader(cluster, Integer.MAX_VALUE);
+        leader.chunkMaintenance.setPreloading(isPreloading);
         leader.startBlockMaintenance();
         SimulatedSearch search = new SimulatedSearch(cluster, table, TIMEOUT, 0);
         search.startOn(leader);
