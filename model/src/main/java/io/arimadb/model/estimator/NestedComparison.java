@@ -28,6 +28,9 @@ final class NestedComparison {
     /** An approximation is assumed to err for a nested order by at most this multiple of its error for the order. */
     private static final double MAX_ERROR_RATIO = 4;
 
+    /** Two models are assumed to differ on an unsampled gap by at most this multiple of their relative difference on a chunk's sample, which averages many. */
+    private static final double MAX_UNSAMPLED_DISSIMILARITY = 30;
+
     /** A relative change of a Hessian below 1 leaves it positive definite. This leaves a part of that to the gaps. */
     private static final double MAX_CONVEX_HESSIAN_CHANGE = 0.75;
 
@@ -107,17 +110,26 @@ final class NestedComparison {
         SampledMaximum ownSample = sampled.get(order);
         SampledMaximum nestedSample = sampled.get(nested);
         if (ownSample != null && nestedSample != null) {
-            double error = nestedSample.error()
-                    + Math.abs(computeLoss(ownSample.expansion().value(), value));
-            return !(computeLoss(
-                            nestedSample.expansion().value(),
-                            ownSample.expansion().value())
-                    > MIN_MISLEADING_GAIN + nestedSample.gain() + MAX_ERROR_RATIO * error);
+            return !excludesOrder(ownSample, nestedSample, firstRun);
         }
         double gapEffect = order.isSeasonal() ? 0 : Math.abs(computeLoss(filledValue, value));
         double gain = computeLoss(firstRun.startValue(), value) + (ownSample == null ? 0 : ownSample.gain());
         return computeLoss(minima.get(nested).sumOfSquares(), filledValue)
                 <= MIN_MISLEADING_GAIN + 2 * gain + MAX_ERROR_RATIO * gapEffect;
+    }
+
+    /** Returns whether the loss of {@code nested} exceeds the sample's errors, which {@code firstRun} has measured on all rows. */
+    private boolean excludesOrder(SampledMaximum own, SampledMaximum nested, Result firstRun) {
+        double value = firstRun.expansion().value();
+        double valueError = Math.abs(computeLoss(own.expansion().value(), value));
+        // Similar models share most of that error.
+        double unsharedPart = Math.min(1, MAX_UNSAMPLED_DISSIMILARITY * nested.error() / own.error());
+        // A wrong gradient changes a loss by twice the geometric mean of that loss and this gain.
+        double missedGain = computeLoss(firstRun.startValue(), value);
+        return computeLoss(nested.expansion().value(), own.expansion().value())
+                > MIN_MISLEADING_GAIN
+                        + nested.gain()
+                        + MAX_ERROR_RATIO * (nested.error() + unsharedPart * valueError + MAX_ERROR_RATIO * missedGain);
     }
 
     /** Returns the orders that it adds. */

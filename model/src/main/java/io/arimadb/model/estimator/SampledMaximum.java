@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  *
  * @param expansion of the generalized sum of squares at {@code point}
  * @param gain the log-likelihood that {@code point} gains over the filled minimum
- * @param error bounds the sample's standard error in the difference between this log-likelihood and that of the first order
+ * @param error see {@link GapCorrection#estimateError}
  */
 record SampledMaximum(double[] point, Quadratic expansion, double gain, double error) {
     /** Returns the maxima near {@code first} and {@code nested} from one task. They include that of {@code first}, unless there are none. */

@@ -5,12 +5,13 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import java.util.Arrays;
 import org.apache.commons.numbers.core.DD;
+import org.hipparchus.util.MathArrays;
 
 /**
  * A sample's estimate of what the gaps add to the sums of the filled series. The gradients have no element for a mean.
  *
  * @param sseVariance the sum over the chunks of the squared difference between {@code sse} and that of the task's first candidate, which bounds the variance
- *     of that difference
+ *     of that difference; for the first candidate, of {@code sse} itself
  * @param logDeterminantVariance likewise
  */
 public record GapCorrection(
@@ -41,10 +42,10 @@ public record GapCorrection(
                 sums[3]);
     }
 
-    /** Returns the sums of one chunk, whose first candidate has the correction {@code first}. */
-    double[] pack(GapCorrection first) {
-        double sseDifference = sse - first.sse;
-        double logDeterminantDifference = logDeterminant - first.logDeterminant;
+    /** Returns the sums of one chunk, with the squared differences from {@code reference}. */
+    double[] pack(GapCorrection reference) {
+        double sseDifference = sse - reference.sse;
+        double logDeterminantDifference = logDeterminant - reference.logDeterminant;
         return Doubles.concat(
                 new double[] {
                     sse,
@@ -54,6 +55,16 @@ public record GapCorrection(
                 },
                 sseGradient,
                 logDeterminantGradient);
+    }
+
+    GapCorrection scaleLogDeterminant(double factor) {
+        return new GapCorrection(
+                sse,
+                factor * logDeterminant,
+                sseGradient,
+                MathArrays.scale(factor, logDeterminantGradient),
+                sseVariance,
+                factor * factor * logDeterminantVariance);
     }
 
     /** Returns the likelihood's sums on {@code readingCount} readings, given those of the filled series. */
@@ -70,7 +81,7 @@ public record GapCorrection(
                         0));
     }
 
-    /** Bounds the standard error of the difference between this candidate's log-likelihood and that of the first. */
+    /** Bounds the standard error of the first candidate's log-likelihood, or of another's difference from that. */
     public double estimateError(double residualVariance) {
         return (Math.sqrt(sseVariance) / residualVariance + Math.sqrt(logDeterminantVariance)) / 2;
     }

@@ -12,9 +12,10 @@ import java.util.SplittableRandom;
  * A sample of one chunk's gaps, which depends on its rows alone. A group's probability is proportional to its energy, so a jump or a stray reading beside
  * a gap is nearly always drawn. See journal/gap-sample.md.
  *
- * @param totalGapCount the gaps of the chunk
+ * @param totalGroupCount the groups of the chunk
+ * @param totalGapCount their gaps
  */
-record GapDraw(List<GapGroup> groups, int totalGapCount) {
+record GapDraw(List<GapGroup> groups, int totalGroupCount, int totalGapCount) {
     /** The differences that count on each side of a gap. */
     private static final int ENERGY_MARGIN = 4;
 
@@ -61,10 +62,18 @@ record GapDraw(List<GapGroup> groups, int totalGapCount) {
         return rowCount + 2L * GROUP_BYTES * (rowCount / GROUP_LENGTH + MAX_GROUP_COUNT);
     }
 
-    /** Returns the chunk's gaps for each drawn one. The energy is assumed to be independent of a gap's length. */
-    double getGapWeight() {
-        return (double) totalGapCount
-                / groups.stream().mapToInt(GapGroup::gapCount).sum();
+    /** Returns the chunk's groups for each drawn one. That weight is unbiased for a function of the mask, if the energy does not depend on the mask. */
+    double getMaskWeight() {
+        return (double) totalGroupCount / groups.size();
+    }
+
+    /** Returns the estimate of {@link #totalGapCount} that {@link #getMaskWeight} gives. */
+    double estimateGapCount() {
+        return getMaskWeight() * countGaps(groups);
+    }
+
+    private static int countGaps(List<GapGroup> groups) {
+        return groups.stream().mapToInt(GapGroup::gapCount).sum();
     }
 
     /** Systematic sampling, in row order. */
@@ -86,7 +95,7 @@ record GapDraw(List<GapGroup> groups, int totalGapCount) {
                 drawn.add(groups.get(i).multiplyWeight(1 / probabilities[i]));
             }
         }
-        return new GapDraw(List.copyOf(drawn), totalGapCount);
+        return new GapDraw(List.copyOf(drawn), totalGroupCount, totalGapCount);
     }
 
     /** Returns probabilities that add up to {@code count}, and are linear in {@code sizes} unless they are 1. */
@@ -117,7 +126,6 @@ record GapDraw(List<GapGroup> groups, int totalGapCount) {
 
     private static GapDraw listGroups(ChunkValues chunk) {
         List<GapGroup> groups = new ArrayList<>();
-        int gapCount = 0;
         byte[] mask = chunk.hasMask() ? chunk.readMask(0, chunk.getRowCount()) : new byte[0];
         for (int row = RowMask.findFilledRow(mask, 0); row < mask.length; row = RowMask.findFilledRow(mask, row)) {
             int firstRow = row;
@@ -128,9 +136,8 @@ record GapDraw(List<GapGroup> groups, int totalGapCount) {
             boolean joinsGroup =
                     !groups.isEmpty() && firstRow - groups.getLast().firstRow() < GROUP_LENGTH;
             groups.add(joinsGroup ? groups.removeLast().append(gap) : gap);
-            gapCount++;
         }
-        return new GapDraw(groups, gapCount);
+        return new GapDraw(groups, groups.size(), countGaps(groups));
     }
 
     /** A jump across a long gap has no effect on the likelihood. */

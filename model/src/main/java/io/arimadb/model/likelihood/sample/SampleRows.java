@@ -14,9 +14,8 @@ import java.util.Optional;
  *
  * @param masked the rows with their mask
  * @param differences those of {@code masked}
- * @param gapWeight see {@link GapDraw#getGapWeight}
  */
-record SampleRows(ChunkValues masked, double[] differences, double gapWeight) {
+record SampleRows(ChunkValues masked, double[] differences, GapDraw draw) {
     /** The samples of all chunks then have few distinct lengths, and share the sparse solver's constants for those. */
     private static final int ROW_COUNT_UNIT = 512;
 
@@ -51,7 +50,7 @@ record SampleRows(ChunkValues masked, double[] differences, double gapWeight) {
                         .withMaskStatistics()
                         .withSharedStatistics(chunk),
                 differences,
-                draw.getGapWeight()));
+                draw));
     }
 
     private static int padRowCount(int rowCount) {

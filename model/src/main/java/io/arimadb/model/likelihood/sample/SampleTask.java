@@ -19,12 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.hipparchus.util.MathArrays;
 
-/** Evaluates the {@link SampleRows} of a chunk with and without their mask. The sums are a {@link GapCorrection} for each candidate. */
+/** Evaluates the {@link SampleRows} of a chunk with and without their mask. The sums are a {@link GapCorrection} for each candidate, and then the true and the estimated number of gaps. */
 public record SampleTask(SampleDesign design, List<Candidate> candidates) implements ChunkTask {
     /** The rows exist as values, as differences, as a chunk, as residuals and as their adjoints. */
     private static final int COPY_COUNT = 5;
+
+    private static final int GAP_SUM_COUNT = 2;
 
     /**
      * One model.
@@ -96,35 +99,43 @@ public record SampleTask(SampleDesign design, List<Candidate> candidates) implem
             for (int index = 0; index < results.length; index++) {
                 SampleTask task = tasks.get(index);
                 if (task.design.equals(shared)) {
-                    results[index] = packCorrections(task.candidates.stream()
-                            .map(candidate -> corrections.computeIfAbsent(candidate, evaluator))
-                            .toList());
+                    results[index] = packSums(
+                            rows,
+                            task.candidates.stream()
+                                    .map(candidate -> corrections.computeIfAbsent(candidate, evaluator))
+                                    .toList());
                 }
             }
         }
         return List.of(results);
     }
 
-    /** Returns one for each candidate, given the sums of all chunks. */
+    /** Returns one for each candidate, given the sums of all chunks. The log determinant is scaled to the true number of gaps. */
     List<GapCorrection> unpackCorrections(double[] totals) {
         List<GapCorrection> corrections = new ArrayList<>();
+        double gapRatio = totals[totals.length - GAP_SUM_COUNT] / totals[totals.length - 1];
         int start = 0;
         for (Candidate candidate : candidates) {
-            corrections.add(GapCorrection.unpack(Arrays.copyOfRange(totals, start, start + candidate.getSumCount())));
+            corrections.add(GapCorrection.unpack(Arrays.copyOfRange(totals, start, start + candidate.getSumCount()))
+                    .scaleLogDeterminant(gapRatio));
             start += candidate.getSumCount();
         }
         return corrections;
     }
 
     private int getSumCount() {
-        return candidates.stream().mapToInt(Candidate::getSumCount).sum();
+        return candidates.stream().mapToInt(Candidate::getSumCount).sum() + GAP_SUM_COUNT;
     }
 
-    private static TaskResult packCorrections(List<GapCorrection> corrections) {
-        double[] sums = Doubles.concat(corrections.stream()
-                .map(correction -> correction.pack(corrections.getFirst()))
+    private static TaskResult packSums(Optional<SampleRows> rows, List<GapCorrection> corrections) {
+        double[] gapCounts = rows.map(SampleRows::draw)
+                .map(draw -> new double[] {draw.totalGapCount(), draw.estimateGapCount()})
+                .orElseGet(() -> new double[GAP_SUM_COUNT]);
+        double[] parts = Doubles.concat(IntStream.range(0, corrections.size())
+                .mapToObj(index ->
+                        corrections.get(index).pack(index == 0 ? GapCorrection.createZero(0) : corrections.getFirst()))
                 .toArray(double[][]::new));
-        return new TaskResult(sums, List.of(new double[0]));
+        return new TaskResult(Doubles.concat(parts, gapCounts), List.of(new double[0]));
     }
 
     /** Returns empty if doubles are too inaccurate. */
@@ -135,9 +146,11 @@ public record SampleTask(SampleDesign design, List<Candidate> candidates) implem
         return StandaloneChunk.evaluate(rows.masked(), candidate.order, coefficients, design.seriesRowCount())
                 .map(masked -> new GapCorrection(
                         masked.sse().hi() - filled.sse(),
-                        rows.gapWeight() * masked.logDeterminant().hi(),
+                        rows.draw().getMaskWeight() * masked.logDeterminant().hi(),
                         MathArrays.ebeSubtract(DoubleDoubles.getHighParts(masked.sseGradient()), filled.gradient()),
-                        MathArrays.scale(rows.gapWeight(), DoubleDoubles.getHighParts(masked.logDeterminantGradient())),
+                        MathArrays.scale(
+                                rows.draw().getMaskWeight(),
+                                DoubleDoubles.getHighParts(masked.logDeterminantGradient())),
                         0,
                         0));
     }
