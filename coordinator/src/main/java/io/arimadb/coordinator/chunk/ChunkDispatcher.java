@@ -53,8 +53,9 @@ public final class ChunkDispatcher {
      *
      * @param differencings those whose first level the workers compute meanwhile
      */
-    public void prepareChunks(SeriesContext context, List<Chunk> chunks, List<Differencing> differencings) {
-        placement.prepareChunks(context, chunks, differencings);
+    public void prepareChunks(
+            SeriesContext context, List<Chunk> chunks, List<Differencing> differencings, ViewPredictor views) {
+        placement.prepareChunks(context, chunks, differencings, views);
     }
 
     /** Returns, once the job is done on every chunk, the number of times that a chunk was retried or hedged. */

@@ -64,7 +64,8 @@ final class ChunkPlacement {
         recentAssignments = new RecentAssignments(cluster.getScheduler().getClock()::getNanos);
     }
 
-    void prepareChunks(SeriesContext context, List<Chunk> chunks, List<Differencing> differencings) {
+    void prepareChunks(
+            SeriesContext context, List<Chunk> chunks, List<Differencing> differencings, ViewPredictor views) {
         List<Chunk> absent = listChunksWithoutHolder(chunks, cluster.getWorkers(), _ -> true);
         if (absent.size() > 1) {
             Set<Chunk> clustered = sortedRanges
@@ -79,6 +80,7 @@ final class ChunkPlacement {
                 EarlySummaries summaries = new EarlySummaries(
                         chunks,
                         differencings,
+                        views,
                         (workerId, request) -> cluster.client()
                                 .startCall(
                                         workerId,

@@ -7,14 +7,15 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.FirstLevelSums;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.TaskMessages;
-import io.arimadb.rpc.proto.ChunkDescription;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
+import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -28,6 +29,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has workers describe and summarize the chunks of {@link EarlyBuilds} while other ranges are still being sorted. The sums
@@ -37,11 +40,14 @@ import java.util.function.Consumer;
 final class EarlySummaries {
     private final List<Chunk> chunks;
     private final List<Differencing> differencings;
+    private final ViewPredictor views;
     private final BiFunction<Integer, ProcessChunksRequest.Builder, ListenableFuture<ProcessChunksResponse>> caller;
     private final Map<Chunk, Integer> indexesByChunk = new HashMap<>();
 
-    /** The chunks with evenly spaced, finite values. The search would summarize a view of any other. */
-    private final Map<Integer, RegularChunk> regularChunksByIndex = new HashMap<>();
+    private final Map<Integer, DescribedChunk> descriptionsByIndex = new HashMap<>();
+
+    /** The chunks with evenly spaced, finite values, and those with gaps whose view is predicted. */
+    private final Map<Integer, Part> partsByIndex = new HashMap<>();
 
     private final NavigableSet<Integer> pendingIndexes = new TreeSet<>();
 
@@ -50,7 +56,10 @@ final class EarlySummaries {
 
     private boolean isClosed;
 
-    private record RegularChunk(int workerId, long rowCount) {}
+    private record DescribedChunk(int workerId, ReadingStatistics rows) {}
+
+    /** The row count of {@code view} is from {@code readingCount} to {@code maxRowCount}. */
+    private record Part(int workerId, ChunkView view, long readingCount, long maxRowCount) {}
 
     /**
      * @param chunks those of a whole series, in key order
@@ -60,9 +69,11 @@ final class EarlySummaries {
     EarlySummaries(
             List<Chunk> chunks,
             List<Differencing> differencings,
+            ViewPredictor views,
             BiFunction<Integer, ProcessChunksRequest.Builder, ListenableFuture<ProcessChunksResponse>> caller) {
         this.chunks = chunks;
         this.differencings = differencings;
+        this.views = views;
         this.caller = caller;
         chunks.forEach(chunk -> indexesByChunk.put(chunk, indexesByChunk.size()));
     }
@@ -93,19 +104,42 @@ final class EarlySummaries {
             chunks.get(index)
                     .results
                     .addResult(createItem(index).setDescribe(true).build(), result);
-            ChunkDescription rows = result.getDescription();
-            if (rows.getMinimumStep() == rows.getMaximumStep()
-                    && rows.getDuplicates().getCount()
-                                    + rows.getNonFiniteValues().getCount()
-                            == 0) {
-                regularChunksByIndex.put(index, new RegularChunk(workerId, rows.getKeyCount()));
-                pendingIndexes.add(index);
+            ReadingStatistics rows = ChunkMessages.toStatistics(result.getDescription());
+            if (rows.keyCount() > 0
+                    && rows.duplicates().count() + rows.nonFiniteValues().count() == 0) {
+                descriptionsByIndex.put(index, new DescribedChunk(workerId, rows));
+                IntStream.rangeClosed(index - 1, index + 1).forEach(this::addPartIfKnown);
                 if (index == 0) {
-                    startReadingFirstRows(workerId, rows.getKeyCount());
+                    startReadingFirstRows(workerId, rows.keyCount());
                 }
             }
         }
         startSummaries();
+    }
+
+    /** The view of a chunk with gaps depends on both of its neighbors. */
+    private void addPartIfKnown(int index) {
+        DescribedChunk chunk = descriptionsByIndex.get(index);
+        if (chunk == null || partsByIndex.containsKey(index)) {
+            return;
+        }
+        ReadingStatistics previous = findRows(index - 1);
+        ReadingStatistics next = findRows(index + 1);
+        if (chunk.rows.minimumStep() == chunk.rows.maximumStep()) {
+            addPart(index, chunk, ChunkReference.ofWholeChunk(chunks.get(index)), chunk.rows.keyCount());
+        } else if ((previous != null || index == 0) && (next != null || index == chunks.size() - 1)) {
+            views.predictView(chunks.get(index), previous, chunk.rows, next)
+                    .ifPresent(view -> addPart(index, chunk, view.reference(), view.maxRowCount()));
+        }
+    }
+
+    private void addPart(int index, DescribedChunk chunk, ChunkReference reference, long maxRowCount) {
+        partsByIndex.put(index, new Part(chunk.workerId, reference.view(), chunk.rows.keyCount(), maxRowCount));
+        pendingIndexes.add(index);
+    }
+
+    private @Nullable ReadingStatistics findRows(int index) {
+        return descriptionsByIndex.get(index) instanceof DescribedChunk chunk ? chunk.rows : null;
     }
 
     private void startReadingFirstRows(int workerId, long chunkRowCount) {
@@ -139,23 +173,21 @@ final class EarlySummaries {
                 tasks.stream().mapToInt(SummaryTask::historyLength).max().orElseThrow();
         Map<Integer, ProcessChunksRequest.Builder> requestsByWorker = new TreeMap<>();
         for (int index : List.copyOf(pendingIndexes)) {
-            RegularChunk chunk = regularChunksByIndex.get(index);
-            RegularChunk previous = regularChunksByIndex.get(index - 1);
+            Part chunk = partsByIndex.get(index);
+            Part previous = partsByIndex.get(index - 1);
             if (chunk == null || previous == null) {
                 continue;
             }
             pendingIndexes.remove(index);
-            if (previous.rowCount < historyLength) {
+            if (previous.readingCount < historyLength) {
                 continue;
             }
             if (previous.workerId == chunk.workerId) {
                 addPassItem(
                         requestsByWorker.computeIfAbsent(chunk.workerId, _ -> createPassRequest()),
                         index,
-                        PassInput.newBuilder()
-                                .setFirstRowIndex(historyLength)
-                                .setHistoryChunk(createItem(index - 1).getView()));
-            } else {
+                        PassInput.newBuilder().setFirstRowIndex(historyLength).setHistoryChunk(previous.view));
+            } else if (!previous.view.hasSelection()) {
                 startReadingHistory(index, previous, historyLength);
             }
         }
@@ -163,12 +195,12 @@ final class EarlySummaries {
     }
 
     /** Reads the rows that the search's own passes send with the chunk at {@code index}, and keeps them for those. */
-    private void startReadingHistory(int index, RegularChunk previous, int historyLength) {
+    private void startReadingHistory(int index, Part previous, int historyLength) {
         int rowCount = ReadResults.roundHistoryLength(historyLength);
-        if (rowCount <= previous.rowCount) {
+        if (rowCount <= previous.readingCount) {
             ChunkItem item = createItem(index - 1)
                     .setRead(ValueSlice.newBuilder()
-                            .setFirstIndex((int) previous.rowCount - rowCount)
+                            .setFirstIndex((int) previous.readingCount - rowCount)
                             .setCount(rowCount))
                     .build();
             startCall(
@@ -189,7 +221,7 @@ final class EarlySummaries {
                 PassInput.newBuilder()
                         .setFirstRowIndex(historyLength)
                         .addAllHistory(ChunkMessages.sliceTail(List.of(rows), historyLength)));
-        startCall(requireNonNull(regularChunksByIndex.get(index)).workerId, request, _ -> {});
+        startCall(requireNonNull(partsByIndex.get(index)).workerId, request, _ -> {});
     }
 
     private ProcessChunksRequest.Builder createPassRequest() {
@@ -197,9 +229,12 @@ final class EarlySummaries {
     }
 
     private void addPassItem(ProcessChunksRequest.Builder request, int index, PassInput.Builder input) {
-        int rowCount = (int) requireNonNull(regularChunksByIndex.get(index)).rowCount;
-        request.addItems(createItem(index).setIndex(index).setPass(input))
-                .setMaxChunkRowCount(Math.max(request.getMaxChunkRowCount(), rowCount));
+        Part part = requireNonNull(partsByIndex.get(index));
+        request.addItems(ChunkItem.newBuilder()
+                        .setView(part.view)
+                        .setIndex(index)
+                        .setPass(input))
+                .setMaxChunkRowCount(Math.max(request.getMaxChunkRowCount(), (int) part.maxRowCount));
     }
 
     private ChunkItem.Builder createItem(int index) {

@@ -321,10 +321,13 @@ final class SeriesAssembler {
                         || (statistics.duplicates().count() > 0 && options.onDuplicate() != OnDuplicate.ERROR));
     }
 
-    /** Clips the range to the chunk, so that fits with different ranges share the views of inner chunks. */
     private RowSelection.Builder createSelection(SelectedChunk chunk) {
-        KeyRange interval =
-                BlockMessages.fromMessage(chunk.reference.view().getId().getInterval());
+        return createSelection(chunk.reference, selectedKeys, options);
+    }
+
+    /** Clips the range to the chunk, so that fits with different ranges share the views of inner chunks. */
+    static RowSelection.Builder createSelection(ChunkReference chunk, KeyRange selectedKeys, RowOptions options) {
+        KeyRange interval = BlockMessages.fromMessage(chunk.view().getId().getInterval());
         return RowSelection.newBuilder()
                 .setRange(
                         BlockMessages.toMessage(selectedKeys.intersect(interval).orElseThrow()))

@@ -173,7 +173,7 @@ public final class SeriesProvider implements SeriesSource {
         try {
             context.startPhase(SeriesPhase.Step.REDISTRIBUTING);
             if (derived == null) {
-                dispatcher.prepareChunks(context, chunks, request.differencings());
+                dispatcher.prepareChunks(context, chunks, request.differencings(), new MaskedViewPredictor(request));
             }
             SeriesAssembler assembler = new SeriesAssembler(
                     dispatcher, context, memory, request, chunks, derived == null ? null : derived.merged());

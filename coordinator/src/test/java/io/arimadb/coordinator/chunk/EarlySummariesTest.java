@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.rpc.block.BlockMessages;
@@ -13,14 +14,17 @@ import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.rpc.proto.ValueSlice;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Workers answer at once, and every value is 7. */
@@ -33,9 +37,10 @@ class EarlySummariesTest {
                     .setInterval(BlockMessages.toMessage(keys))
                     .build()))
             .toList();
-    private final EarlySummaries summaries =
-            new EarlySummaries(chunks, List.of(Differencing.NONE, new Differencing(List.of(1))), this::answerRequest);
+    private final EarlySummaries summaries = new EarlySummaries(
+            chunks, List.of(Differencing.NONE, new Differencing(List.of(1))), this::predictView, this::answerRequest);
     private final Set<Integer> indexesWithGaps = new HashSet<>();
+    private final Set<Integer> predictableIndexes = new HashSet<>();
     private final List<ProcessChunksRequest> passes = new ArrayList<>();
 
     @Test
@@ -76,6 +81,23 @@ class EarlySummariesTest {
     }
 
     @Test
+    void summarizesAPredictedViewOnceBothNeighborsAreDescribed() {
+        indexesWithGaps.add(2);
+        predictableIndexes.add(2);
+
+        summaries.addBuiltChunks(0, chunks.subList(0, 3));
+        assertThat(listSummarizedIndexes()).containsExactly(1);
+        summaries.addBuiltChunks(0, chunks.subList(3, 4));
+
+        assertThat(listSummarizedIndexes()).containsExactly(1, 2, 3);
+        ProcessChunksRequest pass = passes.getLast();
+        assertThat(pass.getItems(0).getView().hasSelection()).isTrue();
+        assertThat(pass.getItems(1).getPass().getHistoryChunk())
+                .isEqualTo(pass.getItems(0).getView());
+        assertThat(pass.getMaxChunkRowCount()).isEqualTo(CHUNK_ROWS + 1);
+    }
+
+    @Test
     void keepsTheDescriptionsForTheSearch() {
         summaries.addBuiltChunks(0, chunks.subList(0, 2));
         summaries.close();
@@ -88,6 +110,16 @@ class EarlySummariesTest {
                                 .build())
                         != null)
                 .isEqualTo(chunks.subList(0, 2));
+    }
+
+    private Optional<ViewPredictor.Prediction> predictView(
+            Chunk chunk,
+            @Nullable ReadingStatistics previous,
+            ReadingStatistics rows,
+            @Nullable ReadingStatistics next) {
+        ChunkReference view = ChunkReference.ofWholeChunk(chunk).withSelection(RowSelection.getDefaultInstance());
+        return Optional.of(new ViewPredictor.Prediction(view, CHUNK_ROWS + 1))
+                .filter(_ -> predictableIndexes.contains(chunks.indexOf(chunk)));
     }
 
     private List<Integer> listSummarizedIndexes() {

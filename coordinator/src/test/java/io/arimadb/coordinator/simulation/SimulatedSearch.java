@@ -12,6 +12,7 @@ import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.chunk.ViewPredictor;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
@@ -148,8 +149,8 @@ final class SimulatedSearch {
                 leader,
                 cluster.directory
                         .getScheduler()
-                        .startBlockingCall(
-                                Executors.callable(() -> leader.dispatcher.prepareChunks(context, chunks, List.of()))),
+                        .startBlockingCall(Executors.callable(
+                                () -> leader.dispatcher.prepareChunks(context, chunks, List.of(), ViewPredictor.NONE))),
                 _ -> startPass(leader, new PassRunner(leader.dispatcher, context, sequence, leader.epoch), 1));
     }
 
