@@ -120,25 +120,15 @@ final class MaximumSearch {
         boolean acceptsEstimate =
                 series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
         NestedComparison comparison = new NestedComparison(order, starts, plan, plans);
-        Optional<FilledMinimum> filled = hasHessiansOfSeries
-                        && !acceptsEstimate
-                        && isLong(series.getRowCount())
-                        && !predictsFailure(first, levels)
-                ? FilledMinimum.of(order, levels, first)
-                : Optional.empty();
-        Map<Order, SampledMaximum> sampled = filled.map(own -> SampledMaximum.findAll(
-                        series,
-                        own,
-                        comparison.excludeConvexRegion(
-                                own, options, (double) series.getFilledRowCount() / series.getRowCount())))
-                .orElse(Map.of());
-        Result best = filled.map(own -> iteration.maximizeWithSurrogate(
-                        sampled.containsKey(order) ? sampled.get(order).point() : own.point(),
-                        own.summary(),
-                        series.getRowCount()))
+        boolean usesSurrogate = hasHessiansOfSeries
+                && !acceptsEstimate
+                && isLong(series.getRowCount())
+                && !predictsFailure(first, levels);
+        Result best = (usesSurrogate ? FilledMinimum.of(order, levels, first) : Optional.<FilledMinimum>empty())
+                .map(minimum -> iterateFromSample(series, minimum, iteration, comparison))
                 .orElseGet(() -> iterateFrom(first, iteration, levels, acceptsEstimate));
         Map<Order, Integer> passCounts = new HashMap<>();
-        for (Order nested : listCompetingOrders(order, starts, first, best, comparison, sampled)) {
+        for (Order nested : listCompetingOrders(order, starts, first, best, comparison)) {
             Maximum maximum = findMaximum(series, nested, FitListener.NONE, factory);
             passCounts.putAll(maximum.passCounts);
             if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
@@ -165,20 +155,27 @@ final class MaximumSearch {
 
     /** Returns the nested orders whose maxima bound that of {@code order}. Where they are slow to fit, it omits those that {@code comparison} excludes. */
     private List<Order> listCompetingOrders(
-            Order order,
-            StartSeries starts,
-            Start first,
-            Result firstRun,
-            NestedComparison comparison,
-            Map<Order, SampledMaximum> sampled) {
+            Order order, StartSeries starts, Start first, Result firstRun, NestedComparison comparison) {
         if (options.initialValues() == FitOptions.InitialValues.ZERO) {
             return List.of();
         }
         return (order.isSeasonal() || isLong(starts.rows().getRowCount()))
                         && firstRun.outcome() != Outcome.FAILED
                         && Double.isFinite(first.sumOfSquares())
-                ? comparison.listCompetingOrders(firstRun, sampled)
+                ? comparison.listCompetingOrders(firstRun)
                 : NestedOrders.listWithSmallerQ(order);
+    }
+
+    /** Gives the sample's maxima to {@code comparison}. Starts at {@code minimum} if there are none. */
+    private Result iterateFromSample(
+            ChunkedSeries series, FilledMinimum minimum, LikelihoodIteration iteration, NestedComparison comparison) {
+        double filledShare = (double) series.getFilledRowCount() / series.getRowCount();
+        Map<Order, SampledMaximum> maxima =
+                SampledMaximum.findAll(series, minimum, comparison.excludeConvexRegion(minimum, options, filledShare));
+        comparison.setSampledMaxima(maxima);
+        SampledMaximum own = maxima.get(minimum.order());
+        return iteration.maximizeWithSurrogate(
+                own == null ? minimum.point() : own.point(), minimum.summary(), series.getRowCount());
     }
 
     private static boolean predictsFailure(Start start, SummaryLevels levels) {

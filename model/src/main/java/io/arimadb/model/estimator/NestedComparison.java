@@ -55,6 +55,8 @@ final class NestedComparison {
     /** At the order's own filled minimum. Null while {@link #convexChanges} must be empty. */
     private @Nullable Quadratic ownExpansion;
 
+    private Map<Order, SampledMaximum> sampled = Map.of();
+
     /** @param plans gives the plans of nested orders */
     NestedComparison(Order order, StartSeries starts, Plan plan, Function<Order, Plan> plans) {
         this.order = order;
@@ -88,20 +90,23 @@ final class NestedComparison {
         return outside;
     }
 
-    /** @param sampled the sample's maxima of the order and of nested orders, or none */
-    List<Order> listCompetingOrders(Result firstRun, Map<Order, SampledMaximum> sampled) {
+    /** @param maxima those of the order and of nested orders, or none */
+    void setSampledMaxima(Map<Order, SampledMaximum> maxima) {
+        sampled = maxima;
+    }
+
+    List<Order> listCompetingOrders(Result firstRun) {
         return NestedOrders.listWithSmallerQ(order).stream()
-                .filter(nested -> competes(nested, firstRun, sampled))
+                .filter(nested -> competes(nested, firstRun))
                 .toList();
     }
 
-    private boolean competes(Order nested, Result firstRun, Map<Order, SampledMaximum> sampled) {
+    private boolean competes(Order nested, Result firstRun) {
         Double change = convexChanges.get(nested);
         if (change != null
                 && firstRun.outcome() == Outcome.MAXIMUM
                 && change + measureChange(firstRun.expansion()) < 1) {
-            return NestedOrders.listWithSmallerQ(nested).stream()
-                    .anyMatch(smaller -> competes(smaller, firstRun, sampled));
+            return NestedOrders.listWithSmallerQ(nested).stream().anyMatch(smaller -> competes(smaller, firstRun));
         }
         if (!minima.containsKey(nested)) {
             return false;

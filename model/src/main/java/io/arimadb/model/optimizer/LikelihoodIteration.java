@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class LikelihoodIteration {
     private static final int MAX_STEP_COUNT = 500;
 
-    /** A start that is 10% off has needed three. Further ones would follow rounding errors. */
+    /** With 5% of the rows missing, a run has needed four. Further ones would usually follow rounding errors. */
     private static final int MAX_SURROGATE_STEP_COUNT = 4;
 
     /** Rounding errors separate two evaluators' maxima by less than one Newton step can correct. */
