@@ -52,9 +52,9 @@ public record GapGradientTask(RegressionErrors errors, FilterTask filter, int ma
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         TaskSize size = filter.estimateSize(chunkCount, rowCount);
         long columnCount = errors.design().countTerms() + 2L * errors.design().getSeriesColumnCount();
-        // The errors and their derivatives, and the gaps, of which the filter takes at most one for 12 rows.
+        // The errors and their derivatives, and the gaps, of which the filter takes at most one for 5 rows.
         long doubleCount =
-                5L * (rowCount + historyLength()) / 2 + columnCount * getWindowCapacity() + 4L * maxTableRowCount;
+                16L * (rowCount + historyLength()) / 5 + columnCount * getWindowCapacity() + 4L * maxTableRowCount;
         return new TaskSize(
                 size.sumBytes() + (long) Double.BYTES * Terms.countSums(errors),
                 (long) Double.BYTES * chunkCount * maxTableRowCount,
@@ -67,7 +67,7 @@ public record GapGradientTask(RegressionErrors errors, FilterTask filter, int ma
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         SeriesRows history = input.historyRows();
         Terms terms = Terms.create(errors, input.chunkInput());
-        double[] sums = MissingRows.findForSparseSolver(chunk, history)
+        double[] sums = MissingRows.findForSparseSolver(chunk, history, filter.version())
                 .map(missing ->
                         computeSums(new ChunkWindows(chunk, history), input, terms, listGaps(missing.rows(), history)))
                 .orElseGet(filter::packFailure);

@@ -109,7 +109,7 @@ final class ChunkHessian {
 
     /** Takes the window of the chunk, and then that of its overlap. */
     void addWindow(SolvedWindow window) {
-        int[] longGapRows = MissingRows.findForSparseSolver(chunk, input.historyRows())
+        int[] longGapRows = MissingRows.find(chunk, input.historyRows(), Integer.MAX_VALUE)
                 .orElseThrow()
                 .longGapRows();
         windows.add(window.markLongGaps(getEndRow(window), longGapRows));

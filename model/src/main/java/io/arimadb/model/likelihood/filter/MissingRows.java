@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
@@ -40,8 +41,9 @@ public record MissingRows(int[] rows, int[] longGapRows) {
     }
 
     /** Returns empty if {@code chunk} has too many missing rows for the sparse solver. */
-    public static Optional<MissingRows> findForSparseSolver(ChunkValues chunk, SeriesRows history) {
-        return find(chunk, history, SparseBatch.getMaxMissingCount(chunk.getRowCount()));
+    public static Optional<MissingRows> findForSparseSolver(
+            ChunkValues chunk, SeriesRows history, EstimatorVersion version) {
+        return find(chunk, history, SparseBatch.getMaxMissingCount(chunk.getRowCount(), version));
     }
 
     /** Returns empty if {@code chunk} has more than {@code maxCount} missing rows. Its own list is cached with it. */

@@ -33,7 +33,8 @@ final class NeighborhoodPass {
         this.task = task;
         this.chunk = chunk;
         this.input = input;
-        Optional<MissingRows> missing = MissingRows.findForSparseSolver(chunk, input.historyRows());
+        Optional<MissingRows> missing = MissingRows.findForSparseSolver(
+                chunk, input.historyRows(), task.filter().version());
         missingCount = missing.map(found -> found.rows().length).orElse(0);
         hasShortGaps = missing.isPresent() && missingCount > missing.get().longGapRows().length;
         patches = missing.flatMap(

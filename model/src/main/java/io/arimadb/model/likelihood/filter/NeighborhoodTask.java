@@ -127,7 +127,7 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
     }
 
     private long estimateHeldDoubleCount(int rowCount) {
-        int maxMissingCount = SparseBatch.getMaxMissingCount(rowCount) + historyLength();
+        int maxMissingCount = SparseBatch.getMaxMissingCount(rowCount, filter.version()) + historyLength();
         // A patch is copied twice, and has a Hessian of its own.
         return 3L * rowCount
                 + ChunkHessian.estimateDoubleCount(filter.spec().order(), rowCount, historyLength(), maxMissingCount)

@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.filter.SparseEvaluation.Request;
 import io.arimadb.model.likelihood.filter.SparseEvaluation.Result;
 import io.arimadb.model.likelihood.filter.WindowLayout.Range;
@@ -35,7 +36,10 @@ final class SparseBatch {
     // Beyond these limits the row filter is about as fast, and needs less memory.
 
     /** The reserved memory assumes at most one missing row in this many. The row filter takes a chunk that exceeds the reservation. */
-    private static final int MIN_ROWS_PER_MISSING_ROW = 12;
+    private static final int MIN_ROWS_PER_MISSING_ROW = 5;
+
+    /** That of {@link EstimatorVersion#SECOND}, whose tape is full earlier. */
+    private static final int SECOND_MIN_ROWS_PER_MISSING_ROW = 12;
 
     private static final int MIN_ROWS_PER_RANGE = 4096;
     private static final int MAX_TAPE_LENGTH_PER_ROW = 1;
@@ -51,6 +55,7 @@ final class SparseBatch {
     /** Has the longest history of the batch. */
     private final TaskInput input;
 
+    private final EstimatorVersion version;
     private final List<Integer> differencePeriods;
     private final Optional<MissingRows> missing;
     private final List<Request> requests = new ArrayList<>();
@@ -62,8 +67,9 @@ final class SparseBatch {
         bases = BasisCache.of(chunk);
         budgetRowCount = getBudgetRowCount(chunk.getRowCount());
         input = first.input();
+        version = first.version();
         differencePeriods = first.model().spec.order().listDifferencePeriods();
-        missing = MissingRows.findForSparseSolver(chunk, input.historyRows());
+        missing = MissingRows.findForSparseSolver(chunk, input.historyRows(), version);
     }
 
     static boolean supportsShape(FilterShape shape) {
@@ -107,8 +113,11 @@ final class SparseBatch {
         return results;
     }
 
-    static int getMaxMissingCount(int rowCount) {
-        return getBudgetRowCount(rowCount) / MIN_ROWS_PER_MISSING_ROW;
+    static int getMaxMissingCount(int rowCount, EstimatorVersion version) {
+        return getBudgetRowCount(rowCount)
+                / (version.isAtLeast(EstimatorVersion.THIRD)
+                        ? MIN_ROWS_PER_MISSING_ROW
+                        : SECOND_MIN_ROWS_PER_MISSING_ROW);
     }
 
     private static int getBudgetRowCount(int rowCount) {
@@ -120,6 +129,7 @@ final class SparseBatch {
         SeriesRows history = request.input().historyRows();
         int length = input.historyRows().getRowCount();
         if (!request.model().spec.order().listDifferencePeriods().equals(differencePeriods)
+                || request.version() != version
                 || request.input().firstRowIndex() != input.firstRowIndex()) {
             return false;
         }

@@ -97,7 +97,9 @@ class NeighborhoodTaskTest {
         double[] readings = testCase.readings();
         Arrays.setAll(readings, row -> readings[row] + (row < firstRow ? 1e6 : 1e7));
         MissingRows missing = MissingRows.findForSparseSolver(
-                        ChunkValues.copyOf(testCase.getRows().slice(0, 40_000)), SeriesRows.EMPTY)
+                        ChunkValues.copyOf(testCase.getRows().slice(0, 40_000)),
+                        SeriesRows.EMPTY,
+                        EstimatorVersion.LATEST)
                 .orElseThrow();
 
         assertChangesMatch(testCase, 40_000, 1e-6);

@@ -90,6 +90,17 @@ class SparseBatchTest {
         assertSparseSumsMatch(testCase);
     }
 
+    /** Each chunk has more missing rows than {@link EstimatorVersion#SECOND} takes. */
+    @Test
+    void takesShortChunksWithAThirdOfTheirDaysMissing() {
+        FilterCase testCase = FilterCase.simulate("(2,1,2)", "0.5 -0.3 -1.396 0.3984", ROW_COUNT);
+        for (int row = 100; row < ROW_COUNT - 100; row += 3 * 48) {
+            testCase = testCase.withGap(row, 48);
+        }
+
+        assertSparseSumsMatch(testCase);
+    }
+
     @Test
     void levelCostsNoDigits() {
         FilterCase testCase =
