@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import io.arimadb.common.Blocking;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
@@ -12,6 +13,7 @@ import io.arimadb.model.series.TaskSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 
@@ -19,6 +21,12 @@ import org.apache.commons.numbers.core.DD;
 final class ChunkScan {
     /** A candidate's boundaries, then a pass's inputs and outputs as arrays and as messages, in packed boundaries. */
     private static final int BOUNDARY_COPY_COUNT = 14;
+
+    /** A candidate's scan then takes milliseconds. */
+    static final int MIN_CONCURRENT_CHUNK_COUNT = 200;
+
+    /** The transfers of the further candidates fit in the memory of the messages, which do not exist between passes. */
+    private static final int MAX_CONCURRENCY = 4;
 
     private final ChunkedSeries series;
     private final FilterShape shape;
@@ -90,12 +98,11 @@ final class ChunkScan {
         FilterTask task = createTask(candidates, mode);
         List<double[]> inputs = mode == Mode.TRANSFER ? List.of() : encodeInputs(candidates, 1);
         List<double[]> outputs = series.runTask(task, inputs).chunkOutputs();
-        for (int index = 0; index < candidates.size(); index++) {
-            int part = index;
+        forEachCandidate(candidates.size(), index -> {
             BoundaryIteration iteration = candidates.get(index).iteration;
             iteration.correct(chunk ->
-                    Transfer.unpack(iteration.getStartStates().get(chunk), task.readPart(outputs.get(chunk), part)));
-        }
+                    Transfer.unpack(iteration.getStartStates().get(chunk), task.readPart(outputs.get(chunk), index)));
+        });
         listener.onPass(Double.NaN, 1);
     }
 
@@ -103,29 +110,44 @@ final class ChunkScan {
         FilterTask task = createTask(candidates, Mode.SUMS);
         List<double[]> outputs = series.runTask(task, encodeInputs(candidates, task.usesSparseSolver() ? 3 : 2))
                 .chunkOutputs();
-        double maxMismatch = 0;
-        for (int index = 0; index < candidates.size(); index++) {
-            int part = index;
-            List<ChunkSweep> chunks = outputs.stream()
-                    .map(output ->
-                            ChunkSweep.unpack(task.getCoefficientCount(), shape.getSize(), task.readPart(output, part)))
-                    .toList();
-            LikelihoodSums sums = chunks.stream()
-                    .map(ChunkSweep::sums)
-                    .reduce(LikelihoodSums::add)
-                    .orElseThrow();
-            Candidate candidate = candidates.get(index);
-            BoundaryMismatch mismatch = candidate.iteration.check(
-                    new SweepResult(
-                            sums,
-                            Lists.transform(chunks, ChunkSweep::endState),
-                            Lists.transform(chunks, ChunkSweep::startAdjoint)),
-                    chunks.stream().map(ChunkSweep::laneMismatch).reduce(BoundaryMismatch.NONE, BoundaryMismatch::max));
-            candidate.sums = sums.withBoundaryMismatch(mismatch.toRelativeError(sums))
-                    .withRounding(precision, sums.roundingError());
-            maxMismatch = Math.max(maxMismatch, candidate.sums.boundaryMismatch());
+        forEachCandidate(
+                candidates.size(),
+                index -> checkSums(
+                        candidates.get(index),
+                        outputs.stream()
+                                .map(output -> ChunkSweep.unpack(
+                                        task.getCoefficientCount(), shape.getSize(), task.readPart(output, index)))
+                                .toList()));
+        listener.onPass(
+                candidates.getFirst().sums.sse().hi(),
+                candidates.stream()
+                        .mapToDouble(candidate -> candidate.sums.boundaryMismatch())
+                        .reduce(0, Math::max));
+    }
+
+    private void checkSums(Candidate candidate, List<ChunkSweep> chunks) {
+        LikelihoodSums sums = chunks.stream()
+                .map(ChunkSweep::sums)
+                .reduce(LikelihoodSums::add)
+                .orElseThrow();
+        BoundaryMismatch mismatch = candidate.iteration.check(
+                new SweepResult(
+                        sums,
+                        Lists.transform(chunks, ChunkSweep::endState),
+                        Lists.transform(chunks, ChunkSweep::startAdjoint)),
+                chunks.stream().map(ChunkSweep::laneMismatch).reduce(BoundaryMismatch.NONE, BoundaryMismatch::max));
+        candidate.sums =
+                sums.withBoundaryMismatch(mismatch.toRelativeError(sums)).withRounding(precision, sums.roundingError());
+    }
+
+    /** Passes each index below {@code candidateCount} to {@code action}, on several threads if the series is long. */
+    private void forEachCandidate(int candidateCount, IntConsumer action) {
+        boolean isConcurrent = series.allowsHelperThreads() && series.getChunkCount() >= MIN_CONCURRENT_CHUNK_COUNT;
+        for (int first = 0; first < candidateCount; first += MAX_CONCURRENCY) {
+            Blocking.checkInterrupted();
+            IntStream indexes = IntStream.range(first, Math.min(candidateCount, first + MAX_CONCURRENCY));
+            (isConcurrent ? indexes.parallel() : indexes).forEach(action);
         }
-        listener.onPass(candidates.getFirst().sums.sse().hi(), maxMismatch);
     }
 
     private Precision getEncoding() {

@@ -29,8 +29,8 @@ import org.apache.commons.numbers.core.DD;
  * passes its check: seeds from an overlap, a scan in doubles, and a scan in compensated arithmetic.
  */
 public final class ChunkedFilter implements Likelihood {
-    /** The longest serves MA roots up to 0.9988. */
-    private static final int[] HISTORY_LENGTHS = {512, 4096, 8192, 16384, 32768};
+    /** The longest serves MA roots up to 0.9994. */
+    private static final int[] HISTORY_LENGTHS = {512, 4096, 8192, 16384, 32768, 65536};
 
     /** That of {@link EstimatorVersion#SECOND}. */
     private static final int MAX_SECOND_HISTORY_LENGTH = 4096;

@@ -24,6 +24,7 @@ import io.arimadb.model.series.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
 import org.junit.jupiter.api.Test;
@@ -71,11 +72,16 @@ class ChunkedFilterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-0.993, 0.01, 1", "-0.997, 0.005, 48", "-0.9987, 0.01, 1"})
-    void slowRootTakesOneSeededPassFromThirdVersion(double ma, double share, int runLength) {
+    @CsvSource({
+        "-0.993, 0.01, 1, 100000",
+        "-0.997, 0.005, 48, 100000",
+        "-0.9987, 0.01, 1, 100000",
+        "-0.9994, 0.005, 48, 1100000"
+    })
+    void slowRootTakesOneSeededPassFromThirdVersion(double ma, double share, int runLength, int rowCount) {
         FilterCase testCase =
-                FilterCase.simulate("(2,1,1)", "0.5 -0.3 " + ma, 100_000).withGaps(share, runLength);
-        LikelihoodSums expected = testCase.computeSums(Precision.COMPENSATED);
+                FilterCase.simulate("(2,1,1)", "0.5 -0.3 " + ma, rowCount).withGaps(share, runLength);
+        LikelihoodSums expected = testCase.computeSums(Precision.DOUBLE);
 
         assertSumsMatch(evaluate(testCase, 2, true), expected, 1e-9);
         assertThat(passMismatches).hasSize(1);
@@ -190,6 +196,22 @@ class ChunkedFilterTest {
         for (int i = 0; i < candidates.size(); i++) {
             assertSumsMatch(
                     sums.get(i), createFilter(testCase, 3, true).evaluate(candidates.get(i), Precision.DOUBLE), 0);
+        }
+    }
+
+    @Test
+    void candidatesKeepTheirBitsInAConcurrentScan() {
+        FilterCase testCase =
+                FilterCase.simulate("(1,1,1)", "0.5 -0.9999", 40_000).withGaps(0.01, 1);
+        List<DD[]> candidates = IntStream.range(0, 5)
+                .mapToObj(index -> DoubleDoubles.fromDoubles(new double[] {0.1 * index, -0.9999}))
+                .toList();
+        ChunkedFilter filter = createFilter(testCase, ChunkScan.MIN_CONCURRENT_CHUNK_COUNT, true);
+
+        List<LikelihoodSums> sums = filter.evaluateAll(candidates, Precision.DOUBLE);
+
+        for (int i = 0; i < candidates.size(); i++) {
+            assertSumsMatch(sums.get(i), filter.evaluate(candidates.get(i), Precision.DOUBLE), 0);
         }
     }
 
