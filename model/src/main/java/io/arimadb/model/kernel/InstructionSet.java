@@ -1,5 +1,7 @@
 package io.arimadb.model.kernel;
 
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -72,7 +74,12 @@ public enum InstructionSet {
 
         @Override
         public void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
-            code.aload(valueSlot);
+            // In a large loop C2 inlines the operations late, so it lacks the exact class of their results, and then
+            // sometimes leaves the store out of line. See journal/sparse-sweeps.md.
+            code.getstatic(ClassDesc.of(InstructionSet.class.getName()), "VECTOR_CLASS", CD_Class)
+                    .aload(valueSlot)
+                    .invokevirtual(CD_Class, "cast", MethodTypeDesc.of(CD_Object, CD_Object))
+                    .checkcast(CD_DOUBLE_VECTOR);
             address.run();
             code.invokevirtual(
                     CD_DOUBLE_VECTOR, "intoArray", MethodTypeDesc.of(CD_void, CD_double.arrayType(), CD_int));
@@ -108,6 +115,9 @@ public enum InstructionSet {
             this.operandCount = operandCount;
         }
     }
+
+    /** The exact class of all vectors, which generated code reads. */
+    public static final Class<?> VECTOR_CLASS = ChunkValues.SPECIES.vectorType();
 
     private static final ClassDesc CD_MATH = ClassDesc.of(Math.class.getName());
     private static final ClassDesc CD_VECTOR = ClassDesc.of(Vector.class.getName());
