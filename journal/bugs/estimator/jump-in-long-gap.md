@@ -19,7 +19,7 @@ An order without differences keeps the line. Its likelihood does depend on the l
 
 **Test.** `LikelihoodEstimatorTest.jumpInALongGapChangesNeitherTheStartNorTheMaximum`.
 
-**Cost.** Two more cached passes for each differencing, whose parts the workers do not cache across writes. One process on a busy machine, three alternating runs. Version 3 includes [the final differences](hessian-from-filled-series.md).
+**Cost.** Two more cached passes for each differencing, whose parts the workers did not cache across writes; [a later change](../../first-search-with-gaps.md#the-start-of-a-series-with-a-long-gap) made them cheap. One process on a busy machine, three alternating runs. Version 3 includes [the final differences](hessian-from-filled-series.md).
 
 | Fit | Version 2 | Version 3 |
 |---|---|---|
