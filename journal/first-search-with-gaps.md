@@ -71,7 +71,7 @@ A write still changes the mean, so the chunks with a long gap and all longer lev
 | Segment lengths | 29, 29, 34 | 13, 12, 13 |
 | Placing rows with 1% single gaps in a chunk's slots, a run at a time | 141, 121, 103 | 74, 66, 98 |
 
-**One of these changes was a serious regression.** The new loops of `countFilledRows` over the mask's segment made C2 deoptimize and recompile the method 100 times, in about one process of three here and one of ten on the cluster. Each compilation
+**One of these changes was a serious regression.** The new loops of `countFilledRows` over the mask's segment made C2 deoptimize and recompile the method 100 times, in 3 of 18 processes here and probably a tenth of the cluster's workers. Each compilation
 blocked the task, for 11 s in all, and a first search with single gaps took 40 s. My runs had shown three or four deoptimizations of that method, and I ignored them. The mask is now copied to arrays.
 To find such a loop, count each method's `made not entrant` lines in several processes.
 
