@@ -51,7 +51,7 @@ The first version was slower than its predecessor. A missing day is 48 steps on 
 | Arrays | 0.255 | 0.206 |
 | Native memory aligned to cache lines | 0.211 | 0.179 |
 
-So a loop is bound by the latency of one multiply-add a step, and **loops for each shape were not built**: they would gain a fifth of 40%, for 72 more compilations.
+So a loop is bound by the latency of one multiply-add a step, and **loops for each shape were not built**: they would gain a fifth of 40%, for 72 more compilations. [They were later](sparse-sweeps.md), for AVX2.
 
 | Tried on the whole search | Gain |
 |---|---|
