@@ -1,5 +1,6 @@
 package io.arimadb.model.regression;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.model.series.SeriesRows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,10 @@ final class DesignReader {
     private final FourierClock clock;
     private final int cycleLength;
     private int tableRow = -1;
+    /** The table's values in {@link #regressors} apply from this time up to {@link #tableEndTime}. */
+    private double tableStartTime = Double.POSITIVE_INFINITY;
+
+    private double tableEndTime;
 
     DesignReader(Design design) {
         this.design = design;
@@ -49,16 +54,28 @@ final class DesignReader {
 
     /** As {@link #readRegressors}, but the Fourier terms in the array are not valid. */
     double[] readColumns(SeriesRows rows, int row) {
+        updateColumns(rows, row);
+        return regressors;
+    }
+
+    /** As {@link #readColumns}. Returns false if a table's values are those of the previous call. */
+    @CanIgnoreReturnValue
+    boolean updateColumns(SeriesRows rows, int row) {
         for (int column = 0; column < design.storedColumnCount(); column++) {
             regressors[column] = rows.columns().get(Design.FIRST_STORED_COLUMN + column)[row];
         }
         RegressorTable table = design.table();
         if (table != null) {
             double time = rows.columns().get(Design.TIME_COLUMN)[row];
+            if (time >= tableStartTime && time < tableEndTime) {
+                return false;
+            }
             tableRow = table.findRow(time, tableRow);
             table.copyValues(tableRow, time, regressors);
+            tableStartTime = time;
+            tableEndTime = table.getChangeTime(tableRow, time);
         }
-        return regressors;
+        return true;
     }
 
     /** Returns the phase of each of {@code rows}. {@link #getCycleLength} must be positive. */

@@ -34,7 +34,7 @@ final class ErrorReader {
                 errors[row] = reader.combineRegressors(coefficients, 0, coefficients.length);
             }
         } else {
-            addColumnEffects(rows, errors);
+            writeColumnEffects(rows, errors);
             if (effectsByPhase.length > 0) {
                 addFourierEffects(reader.computePhases(rows), errors);
             }
@@ -46,11 +46,11 @@ final class ErrorReader {
         return errors;
     }
 
-    private void addColumnEffects(SeriesRows rows, double[] effects) {
+    private void writeColumnEffects(SeriesRows rows, double[] effects) {
         int columnCount = Math.min(design.getColumnCount(), coefficients.length);
         for (int row = 0; row < effects.length && columnCount > 0; row++) {
-            reader.readColumns(rows, row);
-            effects[row] += reader.combineRegressors(coefficients, 0, columnCount);
+            effects[row] = reader.updateColumns(rows, row) || row == 0
+ ? reader.combineRegressors(coefficients, 0, columnCount) : effects[row - 1];
         }
     }
 
