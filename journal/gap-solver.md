@@ -81,6 +81,38 @@ of the machine changed between the columns, so differences below 30% mean nothin
 On three years of vic_elec with 1% missing, the weekly fit takes 10 evaluations. In one warm process that is 0.9 s, half of it for the start. Through psql
 on a local cluster of a busy machine it is 1.5 s, which misses the goal of 1 s.
 
+## A weekly order on 3e9 rows
+
+`(1,0,1)(0,1,1)[336]` with 0.5% of days missing did not end in 60 s on 100 workers. Nothing fell back on 1e7 to 3e7 rows: seeds of 32,768 rows matched to 2e-12, and workers read those from their peers. The fit was
+slow. It took three steps and three differences at about 220 ns a row, and before each a pass that measured the memory, so twelve barriers. The profile was flat: no loop had over 8%.
+
+| Option | Verdict |
+|---|---|
+| Sparse tiles, since a day touches 48 of 336 phases | Not built. Days on adjacent weekdays are coupled at their corners, and that fills in the factor of all seven |
+| One factorization for equal patterns | Not built. The response lasts 46,000 rows, in which the days' distances hardly ever repeat |
+| Ending the responses at 1e-10 instead of 1e-17 | Not built. It should save a quarter, but costs accuracy |
+| A sample that steers | Not needed, since the steps of `SurrogateSteps` take two passes from the filled minimum |
+| **Products by lag** (`ResponseCorrelation`) for a missing reading whose response ends within its block, **one workspace** whose band alone is cleared, no products with a zero form, and tiles and triangular solves in registers | Chosen. Together 1,420 to 1,500 ns a row became 980 to 1,220 for the six evaluations. Only the first changes bits. It subtracts nothing, unlike the prototype's table |
+| **No packing** of the right operand of a panel's product | Chosen: 860 to 1,140 ns |
+| **One measurement of the memory**, if the bound is at most 256 MiB and twice the result | Chosen: 7 ns and a barrier less for each later evaluation, and a reservation of 198 MB instead of 143 |
+| **Neighbors in the center's pass** (`SolverNeighborhoodTask`), without covariances outside a sample of the chunks | Chosen. Three neighbors cost 1.2 evaluations instead of 3, and the Hessian at the start saves a step |
+| Neighbors from the center's factorization | Not built. It would need sweeps of vectors through every kind of stage, for perhaps 0.6 evaluations less |
+
+A seed that had to grow now keeps its factor for the rest of the fit. No measured series needed that, but the largest mismatch of 5,000 chunks might.
+
+| CPU seconds of a worker with four threads, warm, 1e7 rows, alternating on a Zen 5 at a load of 25 to 40 | Runs | Passes |
+|---|---|---|
+| Before | 31.0, 30.3, 32.4 | 6, and 6 measurements |
+| After, with the surrogate's steps | 12.3, 14.7, 14.4 | 2 |
+
+So few chunks are nearly all in the sample. A worker with one core took 23.5 s for a first fit on 3e7 rows, with about half of the chunks in it. The coefficients differed from the earlier ones by 1e-8, and the standard errors by 6e-6.
+
+What remains:
+
+- With 1% missing singly, an evaluation still takes about 1,000 ns a row. A third of each block is within a response of its end, where a pair costs `r`.
+- A seasonal MA coefficient beyond about 0.996 needs a seed of over 2^21 rows. Its scan takes 8 chunks a pass, so over 1,200 passes for an evaluation of 5,000 chunks.
+- The fallback to the row filter reads all rows on the driver, whatever their number.
+
 ## Memory
 
 The first bound allowed for a stationary start and full blocks in every chunk. That is 2 GiB at a lag of 4,033, where a series with one gap needs 60 MB, and it

@@ -104,6 +104,62 @@ I suspected the sweep over 9 MB of sums for every 1,024 rows, and built one swee
 took 1,830 to 2,270 ns a row against 2,100 to 2,490, which is within the noise, so it was reverted. Five columns take 36 ns a row each, so the library's scalar transforms are over half of the time.
 `BlockTransform` needs about 10 ns, and is the next step. The gradient passes were not profiled at this size.
 
+## Periodicity
+
+Twelve orders with `fourier => '48:12; 336:4'` still did not end in 60 s on 3e9 rows. On 1e7 rows they took 200 CPU seconds, where 7 are affordable. A profile of 160 s showed that the cross products were
+not the main cost:
+
+| Task | Seconds | Cause |
+|---|---|---|
+| The filter of all columns | 92 | 32 terms left 1,024 lags, so four orders with MA roots of 0.97 to 0.985 filtered every term at each point of their Hessians |
+| Gradient passes | 24 | 20 s of it copied the terms of each row into lanes |
+| Cross products and energies | 19 | 595 pairs |
+| The errors | 11 | A chain of 32 additions for each row |
+
+| Change | Why it works |
+|---|---|
+| **Sums by phase** (`ErrorReader`, `DesignWindow`) | Terms with whole periods are a table whose row is the phase, and a table costs one column |
+| **Derived lagged products** (`FourierProducts`) | `x[t - l] + x[t + l] = 2 cos(w l) x[t]`, so a term's products with any column follow from lag 0 and from prefix sums at both ends. The pass has only the other columns, which leaves room for 4,096 lags. Periods need not be whole |
+| **Steady runs** (`SteadyGram`) | Once the filter has forgotten the last gap or clock change, the filtered terms repeat. Their filter pauses, and replays less than a cycle when the run ends |
+
+These three were only measured together. CPU seconds of one worker with four threads on 1e7 rows of feeders, in alternating runs on a Zen 5 at a load of 25 to 40, with the changes of the next section:
+
+| | Before | After |
+|---|---|---|
+| First search | 192, 199, 187 | 6.8, 8.5, 6.3 |
+| Warm | 147 (one run) | 1.8, 1.5, 1.6 |
+| Passes of the slowest order | 15 | 1 |
+
+A worker with one core took 9.6 CPU seconds for a first search on 3e7 rows, of which 1.7 were compilation. The coordinator took 4. The cost is on the driver: a derived summary of 34 columns has 19 MB. One of 16,384 lags
+would have 78 MB, and is not built. Across a clock change the terms are not sinusoids, so such a series keeps the pass over all pairs.
+
+## A Hessian without products
+
+With missing days, the same search still took 165 s after those changes: each of the `2 k + 3` final points of an order filtered all columns, and then evaluated their errors.
+
+| Option | Verdict |
+|---|---|
+| Standard errors from the filled summary, as in version 2 | Wrong for an indicator beside gaps |
+| The center's products as a preconditioner, with two gradient passes at each point | Not built: `3 k + 6` passes, by estimate half of the time |
+| **Gradient passes at constant `b`** (`ProfileDifferences`) | Chosen. The changes of the derivative by `b` are the mixed Hessian. With the center's products they give the profile's Hessian and the slopes of `b`, so an order needs one filter of all columns |
+
+The center takes a gradient pass too. Otherwise the error of its `b` from a short history would be divided by a step of 1e-7. That pass checks its own seeds, so it also replaces the pass with a longer history.
+A step that loses 99% of its curvature to the regressors goes back to the old differences. With this and a filter of whole steady runs, the search took 41 s, and 24 s warm. Its coefficients and the last term's standard error changed by under 1e-11.
+
+| CPU seconds of the worker on 1e7 rows, one run each | Before both sections | After |
+|---|---|---|
+| 32 Fourier terms with 0.5% of days missing: first / warm | 457 / not run | 29 / 24 |
+| 32 columns of a table of 1e4 rows on the complete series | 134 / 109 | 40 / 14 |
+
+At 3e7 rows for each core, these would still take 40 to 120 s.
+
+What remains, for 1e7 rows:
+
+| Search | Largest costs |
+|---|---|
+| Fourier terms with missing days | 11 s in about 80 gradient passes, half of it to read the same times and values again for each. 7.5 s in 15 filters of all columns |
+| 32 columns of a table | 13 s for the cross products. One fused loop over a pair's four products took 8.7 s instead of 9.4 and was reverted, so the sweep over 9 MB of sums probably bounds it. 9 s for the filters of all columns, which was 13.5 s before a table's row was read once for all its readings |
+
 ## vic_elec
 
 150 terms: `fourier => '48:12; 336:27; 17531.64:3'`, and 72 columns of a table. Those are degrees above 18 and 26 and below 16 of the **observed** temperature and of its means over 6, 24 and 72 hours, holidays on workdays

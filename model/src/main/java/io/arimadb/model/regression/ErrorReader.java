@@ -50,7 +50,8 @@ final class ErrorReader {
         int columnCount = Math.min(design.getColumnCount(), coefficients.length);
         for (int row = 0; row < effects.length && columnCount > 0; row++) {
             effects[row] = reader.updateColumns(rows, row) || row == 0
- ? reader.combineRegressors(coefficients, 0, columnCount) : effects[row - 1];
+                    ? reader.combineRegressors(coefficients, 0, columnCount)
+                    : effects[row - 1];
         }
     }
 

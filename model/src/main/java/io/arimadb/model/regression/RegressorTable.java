@@ -214,7 +214,9 @@ public record RegressorTable(int columnCount, double[] cells) {
     /** Returns the first time after {@code time} at which {@link #copyValues} can give other values. {@code row} is from {@link #findRow}. */
     double getChangeTime(int row, double time) {
         double nextStart = getStartTime(row + 1);
-        return row >= 0 && time < cells[row * getWidth() + 1] ? Math.min(nextStart, cells[row * getWidth() + 1]) : nextStart;
+        return row >= 0 && time < cells[row * getWidth() + 1]
+                ? Math.min(nextStart, cells[row * getWidth() + 1])
+                : nextStart;
     }
 
     /** Returns the rows that apply from {@code firstTime} to {@code lastTime}. */
