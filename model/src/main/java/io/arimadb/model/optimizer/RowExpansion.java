@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param hessian null if the checks cannot vouch for it
  */
 record RowExpansion(LikelihoodSums sums, DD @Nullable [][] hessian) {
-    /** The relative error of a variance in any direction. Standard errors must be within 1%. */
-    private static final double MAX_EXTRAPOLATION_ERROR = 2e-3;
+    /** Bounds the estimated relative error of a variance in any direction. Next to canceling roots, the true one has been 14 times the estimate. */
+    private static final double MAX_EXTRAPOLATION_ERROR = 2e-4;
 
     /** The largest sum of the variance inflation factors. The Hessian's elements are sums in doubles. */
     private static final double MAX_CONDITION = 1e9;

@@ -7,6 +7,7 @@ import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import java.util.Optional;
 import org.apache.commons.numbers.core.DD;
+import org.hipparchus.util.MathArrays;
 
 /**
  * Steps from each evaluation of a likelihood to the minimum of its {@link Surrogate}. The first evaluation gives the Hessian of all rows, so the second is
@@ -97,10 +98,12 @@ final class SurrogateSteps {
                 ? Surrogate.findMinimum(filledSeries, transform, point, evaluation.expansion)
                 : Optional.empty();
         minimum.ifPresent(next -> {
+            // The gaps' share changes even where the filled series' Hessian does not, as with only AR terms.
+            double distance = MathArrays.distance(point, next.point());
             point = next.point();
             prediction = next.expansion();
-            hessianError +=
-                    Math.max(MIN_GAP_SHARE, gapShare) * Surrogate.compareHessians(evaluation.expansion, prediction);
+            hessianError += Math.max(MIN_GAP_SHARE, gapShare)
+                    * (distance + Surrogate.compareHessians(evaluation.expansion, prediction));
         });
         return minimum.isPresent();
     }

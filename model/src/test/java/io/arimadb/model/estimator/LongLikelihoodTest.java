@@ -22,6 +22,7 @@ import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.start.Start;
 import io.arimadb.model.start.SummaryLevels;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,37 @@ class LongLikelihoodTest {
         assertMatchesDifferences(LocalSeries.of(GapRule.of(order).fillGaps(readings), 2), order);
 
         assertThat(tasks).filteredOn(task -> task.candidates().size() > 1).hasSize(neighborhoodCount);
+    }
+
+    /** The filled series' Hessian does not depend on the AR coefficients, so its change does not show that of the gaps' share. */
+    @Test
+    void distantStartOfAnArOrderGetsANewHessian() {
+        Order order = Order.of(3, 1, 0);
+        double[] values = integrateValues(simulateArma(200_000, 1, List.of(1.57, -0.7, 0.095), List.of()));
+        LocalSeries series = LocalSeries.of(GapRule.of(order).fillGaps(removeRuns(values, 6000, 1, 1)), 2);
+        SummaryLevels levels = new SummaryLevels(series, FitOptions.DEFAULT.getSpec(order));
+        Start start = new CssEstimator(FitOptions.DEFAULT)
+                .explorePlan(series, order)
+                .starts()
+                .candidates()
+                .getFirst();
+        LikelihoodIteration iteration = Likelihoods.createIteration(
+                passes -> Likelihoods.createChunked(series, order, FitOptions.DEFAULT, passes),
+                series,
+                order,
+                levels.getTransform(),
+                FitOptions.DEFAULT,
+                FitListener.NONE);
+
+        LikelihoodIteration.Result end =
+                iteration.maximizeWithSurrogate(start.point(), levels.getHessianSource(start), values.length);
+
+        assertRelativelyClose(
+                "standard errors",
+                StandardErrors.compute(end.expansion(), values.length),
+                StandardErrors.compute(
+                        iteration.maximize(end.point(), end.expansion(), false).expansion(), values.length),
+                0.002);
     }
 
     /** No step moves the mean far, so the steps do not show that the filled series overstates its information. */
