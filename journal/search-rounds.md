@@ -28,7 +28,7 @@ None of the changes alters a bit or adds a message.
 A batch now holds 1,024 inputs a chunk instead of 256, so that the scans of twelve orders fit.
 
 **I measured no gain from this.** With 5,000 small chunks on four cores, searches took 8.0, 6.3 and 5.9 s without the rules and 8.2, 6.8 and 5.9 s with them, alternating. By then the sample had put the fits in step.
-A later run on the reference cluster had one pass for each round, 12 to 26 ms apart, but it had a new estimator too.
+A later run on the reference cluster had one pass for each round of its warm searches with missing days, 12 to 26 ms apart, but it had a new estimator too.
 
 ## Histories and views
 

@@ -184,6 +184,7 @@ public final class PassBatcher {
                 || runningBatches.stream().anyMatch(batch::waitsFor)
                 || (batch.kind == Kind.SCAN && openBatches.containsKey(Kind.PREPARATION))) {
             batch.restartTimeout();
+            return Math.clamp(collectionTimeout.toNanos(), 1, POLL_NANOS);
         }
         return Math.clamp(batch.deadlineNanos - System.nanoTime(), 0, POLL_NANOS);
     }
