@@ -99,6 +99,8 @@ The gain is in the slow roots. `(5,2,3)` on 4e6 rows took 18.8 s with days and 4
 - **Ending with the last step instead of evaluating it** would save nearly one more. A fit must end with a pass at its coefficients.
 - **Eight orders in the lanes of a vector** would divide the work for each missing row, which is a third with single gaps. A lone order would pay for all eight.
 
+[Later work](missing-row-work.md) made each gap one step, and raised the limit on the missing rows.
+
 ## On the reference cluster
 
 A warm search of 3e9 rows with missing days took 7.7 s, although a worker computed for only 3.1. The table had 6,000 chunks in short runs, and the driver sent each one's 4,096 rows of history in each of three passes: 626 MB.
