@@ -13,3 +13,4 @@ A complete series with `method => 'ml'` keeps the rule and its bits: its summary
 
 **Cost.** One more pass for each order, with one gradient for each coefficient. `(0..3,1,0..2)` on 3e6 rows with 0.5% of the days missing took 35 passes and 1.3 to 1.7 CPU seconds, and takes 47 passes and 1.8 to 2.5 s
 (one process, three alternating runs on a busy machine).
+[An analytic Hessian](../../analytic-hessian.md) has since replaced most of those passes.

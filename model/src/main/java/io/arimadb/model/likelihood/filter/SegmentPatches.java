@@ -16,6 +16,9 @@ final class SegmentPatches {
     /** The seeds and the histories of a {@link ChunkHessian} cost as much as this many rows for each row of the overlap. */
     private static final int HESSIAN_ROWS_PER_OVERLAP_ROW = 12;
 
+    /** The fixed cost of an evaluation of a patch, as a share of that of its whole chunk. */
+    private static final double FIXED_COST_SHARE = 0.2;
+
     record Patch(int firstRow, int endRow) {}
 
     private SegmentPatches() {}
@@ -44,7 +47,7 @@ final class SegmentPatches {
         double cost = HESSIAN_COST * rowCount;
         for (Patch patch : patches) {
             int length = patch.endRow - patch.firstRow;
-            cost += (neighborCount + 1.0) * (length + 2 * overlapLength)
+            cost += (neighborCount + 1.0) * (FIXED_COST_SHARE * rowCount + length + 2 * overlapLength)
                     + HESSIAN_COST * (length + HESSIAN_ROWS_PER_OVERLAP_ROW * overlapLength);
         }
         // The differences of one order share no read with the others, which costs about one evaluation.
