@@ -80,4 +80,4 @@ The last row showed two mistakes, which differences in compensated arithmetic co
 
 - The filters and products are over half of the cost, and the second elimination and the corrections a third with single gaps.
 - Orders whose roots outlast the longest overlap keep their differences, as do nine coefficients, p above 5 and q above 3.
-- A table with a long gap every 200,000 rows or fewer saves only the barrier.
+- **A table with a long gap every 200,000 rows is slower in this pass:** 10.4, where differences take 7.9. A chunk's differences and patches share no read with the other orders. It saves only the barrier.
