@@ -76,6 +76,19 @@ The last row showed two mistakes, which differences in compensated arithmetic co
   The estimate is no bound. Of 66 random fits on 30 to 79 chunks, half of them with surplus or canceling roots, 20 now take the differences.
 - **A Hessian followed the filled series over a step of 0.2,** since the filled Hessian of an AR order never changes. The step's length now counts too.
 
+## Memory
+
+The first version reserved 102 to 166 MiB for a chunk of 2^20 rows, and an evaluation had grown from 19 to 22 MiB to 28 to 31. A worker with a heap of 110 MB grants 29 MiB, so it refused fits that it had run before.
+The estimate added phases that never coexist, and assumed a fifth of the rows missing. The pass now reserves 25 to 27 MiB, and an evaluation 21 to 24. No limit depends on the heap, so no bit does.
+
+| Change | Cost |
+|---|---|
+| The Hessians that share a read take at most 10 MiB. A chunk whose own Hessian exceeds that evaluates each neighbor | Finite differences beyond about 55,000 missing rows a chunk for `d` = 1. With 1% of 600,000 rows missing, about eight orders share a read instead of twelve |
+| A patch has at most 2^18 rows, and the solver's buffers are released before the next phase | A chunk with a longer patch evaluates each neighbor |
+| The sparse solver takes at most 2^17 missing rows and 1,024 pattern nodes, and its evaluations hold 2.5 MiB | A full chunk goes to the row filter beyond an eighth of its rows missing, instead of a fifth |
+
+These costs follow from the counts and were not timed. A regression's gradient pass on a full chunk still reserves about 4 MiB more than before the speed work, 43 instead of 39.
+
 ## What still stands in the way
 
 - The filters and products are over half of the cost, and the second elimination and the corrections a third with single gaps.

@@ -52,9 +52,12 @@ public record GapGradientTask(RegressionErrors errors, FilterTask filter, int ma
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         TaskSize size = filter.estimateSize(chunkCount, rowCount);
         long columnCount = errors.design().countTerms() + 2L * errors.design().getSeriesColumnCount();
-        // The errors and their derivatives, and the gaps, of which the filter takes at most one for 5 rows.
-        long doubleCount =
-                16L * (rowCount + historyLength()) / 5 + columnCount * getWindowCapacity() + 4L * maxTableRowCount;
+        long maxMissingCount = MissingRows.getMaxCount(rowCount, filter.version()) + historyLength();
+        // The errors and their derivatives, and the gaps.
+        long doubleCount = 2L * (rowCount + historyLength())
+                + 6 * maxMissingCount
+                + columnCount * getWindowCapacity()
+                + 4L * maxTableRowCount;
         return new TaskSize(
                 size.sumBytes() + (long) Double.BYTES * Terms.countSums(errors),
                 (long) Double.BYTES * chunkCount * maxTableRowCount,

@@ -11,7 +11,7 @@ import java.util.Optional;
 
 /** Runs {@code task} on a {@link DifferencedSeries}, which has {@code mean} where {@code differences} has no value. */
 public record DifferenceTask(SegmentDifferences differences, double mean, ChunkTask task) implements DerivingTask {
-    /** The rows exist as a chunk's copy, joined to their history, and twice as differences. */
+    /** The rows exist joined to their history, and three times as differences, whose unused mask bytes cover the undefined rows. */
     private static final int COPY_COUNT = 4;
 
     static SeriesRows fillDifferences(SegmentDifferences differences, double mean, SeriesRows rows) {
@@ -40,8 +40,9 @@ public record DifferenceTask(SegmentDifferences differences, double mean, ChunkT
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         TaskSize size = task.estimateSize(chunkCount, rowCount);
-        long bytesPerRow = SegmentDifferences.WORKING_BYTES_PER_ROW
-                + (findDirectSummary().isPresent() ? 0 : COPY_COUNT * SeriesRows.BYTES_PER_ROW);
+        long bytesPerRow = findDirectSummary().isPresent()
+                ? SegmentDifferences.WORKING_BYTES_PER_ROW
+                : COPY_COUNT * SeriesRows.BYTES_PER_ROW;
         return new TaskSize(
                 size.sumBytes(),
                 size.outputBytes(),

@@ -24,6 +24,15 @@ import org.apache.commons.numbers.core.DD;
  * See journal/analytic-hessian.md. Not thread-safe.
  */
 final class ChunkHessian {
+    /** Limits the doubles of one {@link #computeAll}, besides those of the solver, so that a pass on a full chunk fits a heap of 110 MB. */
+    static final int MAX_DOUBLE_COUNT = 5 << 18;
+
+    /**
+     * The windows, which outlive {@link #computeAll}, have at most {@link #estimateDoubleCount} divided by this: 4 of at least 12 doubles for each
+     * missing row.
+     */
+    static final int WINDOW_SHARE_DIVISOR = 3;
+
     private final ExpandedModel model;
     private final ChunkValues chunk;
     private final TaskInput input;
@@ -90,7 +99,8 @@ final class ChunkHessian {
     }
 
     /** Completes {@code hessians}, which have the same chunk and all their windows. Those with the same differenced rows share their reads. */
-    static void computeAll(List<ChunkHessian> hessians, SolverBuffers buffers) {
+    static void computeAll(List<ChunkHessian> hessians) {
+        SolverBuffers buffers = new SolverBuffers();
         double[] signals = new double[HessianSweep.SIGNAL_ARRAY_LENGTH];
         for (List<ChunkHessian> group : Multimaps.asMap(Multimaps.index(hessians, ChunkHessian::getDifferencesKey))
                 .values()) {

@@ -44,7 +44,7 @@ final class ChunkNeighbors {
     }
 
     /** Evaluates the centers of {@code all}, which have the same chunk and share their reads of it, and computes their Hessians. */
-    static void evaluateCenters(List<ChunkNeighbors> all, SolverBuffers buffers) {
+    static void evaluateCenters(List<ChunkNeighbors> all) {
         List<Request> requests = all.stream()
                 .map(own -> getRequest(own.center).withHessian(own.hessian))
                 .toList();
@@ -56,7 +56,7 @@ final class ChunkNeighbors {
             own.hessian = result == null ? null : own.hessian;
         }
         ChunkHessian.computeAll(
-                all.stream().flatMap(own -> Stream.ofNullable(own.hessian)).toList(), buffers);
+                all.stream().flatMap(own -> Stream.ofNullable(own.hessian)).toList());
     }
 
     /** Returns a copy of the rows from {@code firstRow} up to {@code endRow} as a chunk of its own, with a Hessian. */
@@ -96,7 +96,8 @@ final class ChunkNeighbors {
     }
 
     /** As {@link #predictSseChanges} for the log determinant, by finite differences. Returns empty if a neighbor has no {@link ResidualBasis}. */
-    Optional<List<DD[]>> computeLogDeterminantChanges(SolverBuffers buffers) {
+    Optional<List<DD[]>> computeLogDeterminantChanges() {
+        SolverBuffers buffers = new SolverBuffers();
         List<DD[]> gradients = new ArrayList<>();
         for (CandidatePass pass : listPasses(0)) {
             FilterModel model = getRequest(pass).model();

@@ -25,6 +25,9 @@ record EventPlan(int[] codes, List<Group> groups, PatternTree tree, int jumpCoun
     private static final int MIN_NODE_BUDGET = 320;
     private static final int ROWS_PER_NODE = 512;
 
+    /** Limits the transfers to 3 MiB, so that a pass on a full chunk fits a heap of 110 MB. */
+    private static final int MAX_NODE_BUDGET = 1024;
+
     /**
      * The rows of a cluster. Immutable: callers must not write to {@code missingRows}.
      *
@@ -142,7 +145,7 @@ record EventPlan(int[] codes, List<Group> groups, PatternTree tree, int jumpCoun
     }
 
     private static int getMaxNodeCount(int rowCount) {
-        return Math.max(MIN_NODE_BUDGET, rowCount / ROWS_PER_NODE);
+        return Math.clamp(rowCount / ROWS_PER_NODE, MIN_NODE_BUDGET, MAX_NODE_BUDGET);
     }
 
     /** Adds the patterns to {@code tree}, the most frequent first. */

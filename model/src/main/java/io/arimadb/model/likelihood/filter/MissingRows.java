@@ -40,6 +40,11 @@ public record MissingRows(int[] rows, int[] longGapRows) {
         }
     }
 
+    /** Returns the most missing rows of its own that a chunk of {@code rowCount} rows has if {@link #findForSparseSolver} accepts it. */
+    public static int getMaxCount(int rowCount, EstimatorVersion version) {
+        return SparseBatch.getMaxMissingCount(rowCount, version);
+    }
+
     /** Returns empty if {@code chunk} has too many missing rows for the sparse solver. */
     public static Optional<MissingRows> findForSparseSolver(
             ChunkValues chunk, SeriesRows history, EstimatorVersion version) {

@@ -15,7 +15,7 @@ import org.apache.commons.numbers.core.DD;
 
 /**
  * A {@link NeighborhoodTask} on one chunk. A {@link ChunkHessian} gives the changes of the SSE's gradient outside the {@link SegmentPatches}, if that costs
- * less and the sparse solver takes the chunk. Otherwise each neighbor is evaluated.
+ * less, fits {@link ChunkHessian#MAX_DOUBLE_COUNT}, and the sparse solver takes the chunk. Otherwise each neighbor is evaluated.
  */
 final class NeighborhoodPass {
     /** The weight of a chunk that is certain to be in the sample. It counts where the sample has no other. */
@@ -25,6 +25,8 @@ final class NeighborhoodPass {
     private final ChunkValues chunk;
     private final TaskInput input;
     private final int missingCount;
+    private final long heldDoubleCount;
+    private final long sharedDoubleCount;
     private final boolean hasShortGaps;
     private final Optional<List<Patch>> patches;
     private final ChunkNeighbors whole;
@@ -37,31 +39,38 @@ final class NeighborhoodPass {
                 chunk, input.historyRows(), task.filter().version());
         missingCount = missing.map(found -> found.rows().length).orElse(0);
         hasShortGaps = missing.isPresent() && missingCount > missing.get().longGapRows().length;
-        patches = missing.flatMap(
-                found -> SegmentPatches.planPatches(task.filter(), found, input.firstRowIndex(), chunk.getRowCount()));
+        heldDoubleCount = task.estimateHessianDoubleCount(chunk.getRowCount(), missingCount);
+        sharedDoubleCount = task.estimateSharedDoubleCount(missingCount);
+        patches = missing.filter(_ -> heldDoubleCount + sharedDoubleCount <= ChunkHessian.MAX_DOUBLE_COUNT)
+                .flatMap(found -> SegmentPatches.planPatches(task.filter(), found, input.firstRowIndex(), chunk.getRowCount()));
         whole = new ChunkNeighbors(task, chunk, input, patches.isPresent());
     }
 
     /** Returns the result of each of {@code passes}, which have the same chunk and share their reads of it. */
     static List<TaskResult> runAll(List<NeighborhoodPass> passes) {
-        SolverBuffers buffers = new SolverBuffers();
-        ChunkNeighbors.evaluateCenters(Lists.transform(passes, pass -> pass.whole), buffers);
+        ChunkNeighbors.evaluateCenters(Lists.transform(passes, pass -> pass.whole));
         return passes.stream()
-                .map(pass -> new TaskResult(pass.computeSums(buffers), List.of(new double[0])))
+                .map(pass -> new TaskResult(pass.computeSums(), List.of(new double[0])))
                 .toList();
     }
 
-    /** Returns the doubles that this pass holds while the others run. */
-    long estimateDoubleCount() {
-        return patches.isEmpty()
-                ? 0
-                : ChunkHessian.estimateDoubleCount(
-                        task.filter().spec().order(), chunk.getRowCount(), task.historyLength(), missingCount);
+    /** Returns whether {@link #runAll} on {@code passes} stays within the size that their tasks reserve. */
+    static boolean canShareReads(List<NeighborhoodPass> passes) {
+        long heldCount = 0;
+        long sharedCount = 0;
+        for (NeighborhoodPass pass : passes) {
+            if (pass.patches.isPresent()) {
+                heldCount += pass.heldDoubleCount;
+                sharedCount = Math.max(sharedCount, pass.sharedDoubleCount);
+            }
+        }
+        return heldCount <= (long) NeighborhoodTask.HELD_DOUBLES_PER_ROW * passes.getFirst().chunk.getRowCount()
+                && heldCount + sharedCount <= ChunkHessian.MAX_DOUBLE_COUNT;
     }
 
-    private double[] computeSums(SolverBuffers buffers) {
+    private double[] computeSums() {
         NeighborhoodSums sums = task.createSums();
-        if (!whole.hasHessian() || !addHessian(sums, buffers)) {
+        if (!whole.hasHessian() || !addHessian(sums)) {
             sums = task.createSums();
             addDifferences(whole, sums);
         }
@@ -69,7 +78,7 @@ final class NeighborhoodPass {
     }
 
     /** Returns false if the sparse solver does not take a patch or a neighbor. */
-    private boolean addHessian(NeighborhoodSums sums, SolverBuffers buffers) {
+    private boolean addHessian(NeighborhoodSums sums) {
         double probability = task.getSampleProbability(missingCount);
         boolean isSampled = hasShortGaps && NeighborhoodTask.isSampled(input.firstRowIndex(), probability);
         // These describe the rows outside the patches.
@@ -79,13 +88,13 @@ final class NeighborhoodPass {
         Arrays.setAll(
                 logDeterminantChanges,
                 _ -> DoubleDoubles.createZeros(task.filter().getCoefficientCount()));
-        if (!addChanges(whole, DD.ONE, sums, logDeterminantChanges, buffers)) {
+        if (!addChanges(whole, DD.ONE, sums, logDeterminantChanges)) {
             return false;
         }
         for (Patch patch : patches.orElseThrow()) {
             ChunkNeighbors part = whole.copyPart(patch.firstRow(), patch.endRow());
-            ChunkNeighbors.evaluateCenters(List.of(part), buffers);
-            if (!part.hasHessian() || !addChanges(part, DD.ONE.negate(), sums, logDeterminantChanges, buffers)) {
+            ChunkNeighbors.evaluateCenters(List.of(part));
+            if (!part.hasHessian() || !addChanges(part, DD.ONE.negate(), sums, logDeterminantChanges)) {
                 return false;
             }
             addDifferences(part, sums);
@@ -107,7 +116,7 @@ final class NeighborhoodPass {
 
     /** Adds {@code sign} times the changes of the SSE to {@code sums}, and those of the log determinant unless {@code logDeterminantChanges} is empty. */
     private static boolean addChanges(
-            ChunkNeighbors part, DD sign, NeighborhoodSums sums, DD[][] logDeterminantChanges, SolverBuffers buffers) {
+            ChunkNeighbors part, DD sign, NeighborhoodSums sums, DD[][] logDeterminantChanges) {
         List<DD[]> sseChanges = part.predictSseChanges();
         for (int i = 0; i < sseChanges.size(); i++) {
             sums.addSseChange(i, DoubleDoubles.scaleVector(sseChanges.get(i), sign));
@@ -115,7 +124,7 @@ final class NeighborhoodPass {
         if (logDeterminantChanges.length == 0) {
             return true;
         }
-        Optional<List<DD[]>> changes = part.computeLogDeterminantChanges(buffers);
+        Optional<List<DD[]>> changes = part.computeLogDeterminantChanges();
         changes.ifPresent(found -> Arrays.setAll(
                 logDeterminantChanges, i -> Matrices.addMultiple(logDeterminantChanges[i], found.get(i), sign)));
         return changes.isPresent();

@@ -27,7 +27,7 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
     public static final int SAMPLE_CHUNK_COUNT = 16;
 
     /** The tasks that share their reads of a chunk hold at most this many doubles a row, unless one alone has more. */
-    private static final int HELD_DOUBLES_PER_ROW = 3;
+    static final int HELD_DOUBLES_PER_ROW = 3;
 
     public NeighborhoodTask {
         checkArgument(
@@ -61,11 +61,15 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
 
     @Override
     public TaskSize estimateSize(int taskChunkCount, int rowCount) {
-        return new TaskSize(
-                (long) Double.BYTES * (getCenterSumCount() + createSums().getSums().length),
+        int patchRowCount = Math.min(rowCount, SegmentPatches.MAX_ROW_COUNT);
+        // The windows of the whole chunk stay while a copy of a patch is evaluated.
+        long patchDoubleCount = estimateGroupDoubleCount(rowCount) / ChunkHessian.WINDOW_SHARE_DIVISOR
+                + 2L * (patchRowCount + historyLength())
+                + estimatePeakDoubleCount(patchRowCount);
+        return TaskSize.ofDoubles(
+                getCenterSumCount() + createSums().getSums().length,
                 0,
-                filter.estimateSize(taskChunkCount, rowCount).workingBytes()
-                        + Double.BYTES * estimateHeldDoubleCount(rowCount));
+                Math.max(estimatePeakDoubleCount(rowCount), patchDoubleCount));
     }
 
     @Override
@@ -77,17 +81,13 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
     public List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
         List<TaskResult> results = new ArrayList<>();
         List<NeighborhoodPass> group = new ArrayList<>();
-        long heldCount = 0;
         for (TaskInput input : inputs) {
-            NeighborhoodPass pass = new NeighborhoodPass((NeighborhoodTask) input.task(), chunk, input);
-            if (!group.isEmpty()
-                    && heldCount + pass.estimateDoubleCount() > (long) HELD_DOUBLES_PER_ROW * chunk.getRowCount()) {
-                results.addAll(NeighborhoodPass.runAll(group));
-                group.clear();
-                heldCount = 0;
+            group.add(new NeighborhoodPass((NeighborhoodTask) input.task(), chunk, input));
+            if (group.size() > 1 && !NeighborhoodPass.canShareReads(group)) {
+                List<NeighborhoodPass> previous = group.subList(0, group.size() - 1);
+                results.addAll(NeighborhoodPass.runAll(previous));
+                previous.clear();
             }
-            group.add(pass);
-            heldCount += pass.estimateDoubleCount();
         }
         results.addAll(NeighborhoodPass.runAll(group));
         return results;
@@ -126,16 +126,32 @@ public record NeighborhoodTask(FilterTask filter, int chunkCount, long filledRow
         return new SplittableRandom(firstRowIndex).nextDouble() < probability;
     }
 
-    private long estimateHeldDoubleCount(int rowCount) {
+    /** See {@link ChunkHessian#estimateDoubleCount}. */
+    long estimateHessianDoubleCount(int rowCount, int missingCount) {
+        return ChunkHessian.estimateDoubleCount(filter.spec().order(), rowCount, historyLength(), missingCount);
+    }
+
+    /** See {@link ChunkHessian#estimateSharedDoubleCount}. */
+    long estimateSharedDoubleCount(int missingCount) {
+        return ChunkHessian.estimateSharedDoubleCount(filter.spec().order(), historyLength(), missingCount);
+    }
+
+    /** Returns a bound for {@code rowCount} rows, without patches. The sweeps of an evaluation and those of the Hessians never coexist. */
+    private long estimatePeakDoubleCount(int rowCount) {
+        long groupCount = estimateGroupDoubleCount(rowCount);
+        return Math.max(
+                filter.estimateSize(1, rowCount).workingBytes() / Double.BYTES
+                        + groupCount / ChunkHessian.WINDOW_SHARE_DIVISOR,
+                SparseBatch.estimateSolverDoubleCount(rowCount, historyLength()) + groupCount);
+    }
+
+    /** Returns a bound on the doubles of the Hessians that share their reads of {@code rowCount} rows. */
+    private long estimateGroupDoubleCount(int rowCount) {
         int maxMissingCount = SparseBatch.getMaxMissingCount(rowCount, filter.version()) + historyLength();
-        // A patch is copied twice, and has a Hessian of its own.
-        return 3L * rowCount
-                + ChunkHessian.estimateDoubleCount(filter.spec().order(), rowCount, historyLength(), maxMissingCount)
-                + ChunkHessian.estimateSharedDoubleCount(filter.spec().order(), historyLength(), maxMissingCount)
-                + Math.max(
-                        (long) HELD_DOUBLES_PER_ROW * rowCount,
-                        ChunkHessian.estimateDoubleCount(
-                                filter.spec().order(), rowCount, historyLength(), maxMissingCount));
+        return Math.min(
+                ChunkHessian.MAX_DOUBLE_COUNT,
+                Math.max((long) HELD_DOUBLES_PER_ROW * rowCount, estimateHessianDoubleCount(rowCount, maxMissingCount))
+                        + estimateSharedDoubleCount(maxMissingCount));
     }
 
     int getCenterSumCount() {

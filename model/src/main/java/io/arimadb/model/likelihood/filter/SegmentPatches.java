@@ -19,6 +19,9 @@ final class SegmentPatches {
     /** The fixed cost of an evaluation of a patch, as a share of that of its whole chunk. */
     private static final double FIXED_COST_SHARE = 0.2;
 
+    /** Limits the memory of a patch's copy. It is the minimum length for the longest overlap. */
+    static final int MAX_ROW_COUNT = 1 << 18;
+
     record Patch(int firstRow, int endRow) {}
 
     private SegmentPatches() {}
@@ -47,6 +50,9 @@ final class SegmentPatches {
         double cost = HESSIAN_COST * rowCount;
         for (Patch patch : patches) {
             int length = patch.endRow - patch.firstRow;
+            if (length > MAX_ROW_COUNT) {
+                return Optional.empty();
+            }
             cost += (neighborCount + 1.0) * (FIXED_COST_SHARE * rowCount + length + 2 * overlapLength)
                     + HESSIAN_COST * (length + HESSIAN_ROWS_PER_OVERLAP_ROW * overlapLength);
         }

@@ -49,6 +49,10 @@ final class SparseBatch {
 
     private static final int MAX_SHARING_COUNT = 32;
 
+    // These two limits keep a pass on a full chunk within a heap of 110 MB. They apply beyond 655,360 rows.
+    private static final int MAX_MISSING_COUNT = 1 << 17;
+    private static final int MAX_HELD_DOUBLE_COUNT = 5 << 16;
+
     private final ChunkValues chunk;
     private final BasisCache bases;
     private final int budgetRowCount;
@@ -86,13 +90,18 @@ final class SparseBatch {
         int blockCount = (int) (2 * budgetRowCount / MIN_ROWS_PER_RANGE)
                 + (rowCount / LANE_COUNT + historyLength) / blockLength
                 + 4;
-        // The lists of the missing rows and the plans of four sizes take three doubles for each.
-        return budgetRowCount * MAX_TAPE_LENGTH_PER_ROW
-                + budgetRowCount / ROWS_PER_HELD_DOUBLE
-                + 3 * (budgetRowCount / MIN_ROWS_PER_MISSING_ROW + historyLength)
+        return estimateSolverDoubleCount(rowCount, historyLength)
+                + getMaxHeldDoubleCount(rowCount)
                 + 2L * LANE_COUNT * PieceBoundaries.DOUBLE_COUNT * blockCount
-                + 3L * LANE_COUNT * (blockLength + PaddedMatrices.WIDTH)
-                + ResponseTables.estimateDoubleCount(blockLength)
+                + 3L * LANE_COUNT * (blockLength + PaddedMatrices.WIDTH);
+    }
+
+    /** Returns the part of {@link #estimateDoubleCount} that the elimination of the corrections needs, without the sweeps. */
+    static long estimateSolverDoubleCount(int rowCount, int historyLength) {
+        // The lists of the missing rows and the plans of four sizes take three doubles for each.
+        return (long) getBudgetRowCount(rowCount) * MAX_TAPE_LENGTH_PER_ROW
+                + 3L * (getMaxMissingCount(rowCount, EstimatorVersion.LATEST) + historyLength)
+                + ResponseTables.estimateDoubleCount(WindowLayout.chooseBlockLength(rowCount))
                 + ResidualBasis.MAX_DOUBLE_COUNT
                 + EventPlan.estimateTransferDoubleCount(rowCount + historyLength);
     }
@@ -114,10 +123,13 @@ final class SparseBatch {
     }
 
     static int getMaxMissingCount(int rowCount, EstimatorVersion version) {
-        return getBudgetRowCount(rowCount)
-                / (version.isAtLeast(EstimatorVersion.THIRD)
-                        ? MIN_ROWS_PER_MISSING_ROW
-                        : SECOND_MIN_ROWS_PER_MISSING_ROW);
+        int rowsPerMissingRow =
+                version.isAtLeast(EstimatorVersion.THIRD) ? MIN_ROWS_PER_MISSING_ROW : SECOND_MIN_ROWS_PER_MISSING_ROW;
+        return Math.min(MAX_MISSING_COUNT, getBudgetRowCount(rowCount) / rowsPerMissingRow);
+    }
+
+    private static int getMaxHeldDoubleCount(int rowCount) {
+        return Math.min(MAX_HELD_DOUBLE_COUNT, getBudgetRowCount(rowCount) / ROWS_PER_HELD_DOUBLE);
     }
 
     private static int getBudgetRowCount(int rowCount) {
@@ -159,7 +171,7 @@ final class SparseBatch {
             long doubleCount = windowLayouts.stream()
                     .mapToLong(SparseWindow::estimateDoubleCount)
                     .sum();
-            if (heldCount + doubleCount > budgetRowCount / ROWS_PER_HELD_DOUBLE
+            if (heldCount + doubleCount > getMaxHeldDoubleCount(chunk.getRowCount())
                     || pending.size() == MAX_SHARING_COUNT) {
                 runEvaluations(pending, results);
                 heldCount = 0;

@@ -117,6 +117,32 @@ class NeighborhoodTaskTest {
         assertChangesMatch(testCase, CHUNK_ROW_COUNT, 1e-6);
     }
 
+    /** The sparse solver takes the 75,000 missing rows of a chunk, but their Hessian exceeds {@link ChunkHessian#MAX_DOUBLE_COUNT}. */
+    @Test
+    void chunkWhoseHessianExceedsTheMemoryLimitEvaluatesEachNeighbor() {
+        FilterCase testCase = FilterCase.simulate("(1,1,0)", "0.5", 1_000_000).withGaps(0.15, 48);
+
+        assertChangesMatch(testCase, 500_000, 1e-12);
+    }
+
+    /** A worker with a heap of 110 MB grants 29 MiB to a pass, which includes its histories and results. */
+    @Test
+    void fullChunkWithTheLongestHistoryFitsASmallHeap() {
+        FilterCase testCase = FilterCase.simulate("(5,2,3)", "0.5 -0.3 0.2 -0.1 0.15 0.6 0.4 0.2", 1);
+        FilterTask filter = new FilterTask(
+                testCase.spec(),
+                List.of(ImmutableDoubleArray.copyOf(
+                        Precision.COMPENSATED.encodeNumbers(testCase.getPreciseCoefficients()))),
+                Precision.DOUBLE,
+                FilterTask.Mode.SEEDED_SUMS,
+                1 << 16,
+                1 << 21,
+                EstimatorVersion.THIRD);
+
+        assertThat(new NeighborhoodTask(filter, 2, 1000).estimateSize(1, 1 << 20).workingBytes())
+                .isLessThan((long) (27.5 * (1 << 20)));
+    }
+
     @Test
     void sampleOfTheChunksStandsForTheLogDeterminant() {
         FilterCase testCase =
