@@ -78,7 +78,7 @@ The last row showed two mistakes, which differences in compensated arithmetic co
 
 ## Memory
 
-The first version reserved 102 to 166 MiB for a chunk of 2^20 rows, and an evaluation had grown from 19 to 22 MiB to 28 to 31. A worker with a heap of 110 MB grants 29 MiB, so it refused fits that it had run before.
+The first version reserved 102 to 166 MiB for a chunk of 2^20 rows, and an evaluation had grown from 19 to 22 MiB to 28 to 31. A worker with a heap of 110 MB grants at most 36 MiB, so it refused fits that it had run before.
 The estimate added phases that never coexist, and assumed a fifth of the rows missing. The pass now reserves 25 to 27 MiB, and an evaluation 21 to 24. No limit depends on the heap, so no bit does.
 
 | Change | Cost |
@@ -88,6 +88,7 @@ The estimate added phases that never coexist, and assumed a fifth of the rows mi
 | The sparse solver takes at most 2^17 missing rows and 1,024 pattern nodes, and its evaluations hold 2.5 MiB | A full chunk goes to the row filter beyond an eighth of its rows missing, instead of a fifth |
 
 These costs follow from the counts and were not timed. A regression's gradient pass on a full chunk still reserves about 4 MiB more than before the speed work, 43 instead of 39.
+At that heap, twelve orders with missing days or single gaps, a tenth of the days missing, outages, an MA root of 0.9992 and a needless difference gave the earlier log-likelihoods to 14 digits.
 
 ## What still stands in the way
 

@@ -94,7 +94,7 @@ slow. It took three steps and three differences at about 220 ns a row, and befor
 | A sample that steers | Not needed, since the steps of `SurrogateSteps` take two passes from the filled minimum |
 | **Products by lag** (`ResponseCorrelation`) for a missing reading whose response ends within its block, **one workspace** whose band alone is cleared, no products with a zero form, and tiles and triangular solves in registers | Chosen. Together 1,420 to 1,500 ns a row became 980 to 1,220 for the six evaluations. Only the first changes bits. It subtracts nothing, unlike the prototype's table |
 | **No packing** of the right operand of a panel's product | Chosen: 860 to 1,140 ns |
-| **One measurement of the memory**, if the bound is at most 256 MiB and twice the result | Chosen: 7 ns and a barrier less for each later evaluation, and a reservation of 198 MB instead of 143 |
+| **One measurement of the memory**, if the bound is at most 256 MiB and twice the result, and the result exceeds the 85 MiB that a heap of 256 MB grants | Chosen: 7 ns and a barrier less for each later evaluation, and a reservation of 198 MB instead of 143 |
 | **Neighbors in the center's pass** (`SolverNeighborhoodTask`), without covariances outside a sample of the chunks | Chosen. Three neighbors cost 1.2 evaluations instead of 3, and the Hessian at the start saves a step |
 | Neighbors from the center's factorization | Not built. It would need sweeps of vectors through every kind of stage, for perhaps 0.6 evaluations less |
 

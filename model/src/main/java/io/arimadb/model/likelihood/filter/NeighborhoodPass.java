@@ -42,7 +42,8 @@ final class NeighborhoodPass {
         heldDoubleCount = task.estimateHessianDoubleCount(chunk.getRowCount(), missingCount);
         sharedDoubleCount = task.estimateSharedDoubleCount(missingCount);
         patches = missing.filter(_ -> heldDoubleCount + sharedDoubleCount <= ChunkHessian.MAX_DOUBLE_COUNT)
-                .flatMap(found -> SegmentPatches.planPatches(task.filter(), found, input.firstRowIndex(), chunk.getRowCount()));
+                .flatMap(found ->
+                        SegmentPatches.planPatches(task.filter(), found, input.firstRowIndex(), chunk.getRowCount()));
         whole = new ChunkNeighbors(task, chunk, input, patches.isPresent());
     }
 
@@ -64,7 +65,9 @@ final class NeighborhoodPass {
                 sharedCount = Math.max(sharedCount, pass.sharedDoubleCount);
             }
         }
-        return heldCount <= (long) NeighborhoodTask.HELD_DOUBLES_PER_ROW * passes.getFirst().chunk.getRowCount()
+        return heldCount
+                        <= (long) NeighborhoodTask.HELD_DOUBLES_PER_ROW
+                                * passes.getFirst().chunk.getRowCount()
                 && heldCount + sharedCount <= ChunkHessian.MAX_DOUBLE_COUNT;
     }
 

@@ -43,6 +43,9 @@ final class ChunkedSolver {
     /** Gaps slow the decay, so a seed that failed is repeated with this many times the rows. */
     private static final int SEED_GROWTH = 3;
 
+    /** A worker with a heap of 256 MB may grant this much, but never {@link #MAX_UNMEASURED_BYTES}, so such passes are always measured. */
+    private static final long MAX_REMEASURED_BYTES = 86 << 20;
+
     private final ChunkedSeries series;
     private final LikelihoodSpec spec;
     private final UndeterminedLags lags;
@@ -161,7 +164,7 @@ final class ChunkedSolver {
         long measured = series.runTask(tasks.apply(GapSolverTask.MEASURE_BYTES), List.of()).chunkOutputs().stream()
                 .mapToLong(output -> (long) output[0])
                 .reduce(1, Math::max);
-        measuresBytes = measured <= bound / 2 || bound > 2 * MAX_UNMEASURED_BYTES;
+        measuresBytes = measured <= Math.max(bound / 2, MAX_REMEASURED_BYTES) || bound > 2 * MAX_UNMEASURED_BYTES;
         return tasks.apply(measured);
     }
 

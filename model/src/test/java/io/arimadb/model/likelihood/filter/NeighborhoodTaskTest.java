@@ -125,7 +125,7 @@ class NeighborhoodTaskTest {
         assertChangesMatch(testCase, 500_000, 1e-12);
     }
 
-    /** A worker with a heap of 110 MB grants 29 MiB to a pass, which includes its histories and results. */
+    /** A worker with a heap of 110 MB grants at most 36 MiB, which also covers the histories, the results and the cached statistics. */
     @Test
     void fullChunkWithTheLongestHistoryFitsASmallHeap() {
         FilterCase testCase = FilterCase.simulate("(5,2,3)", "0.5 -0.3 0.2 -0.1 0.15 0.6 0.4 0.2", 1);
@@ -139,7 +139,9 @@ class NeighborhoodTaskTest {
                 1 << 21,
                 EstimatorVersion.THIRD);
 
-        assertThat(new NeighborhoodTask(filter, 2, 1000).estimateSize(1, 1 << 20).workingBytes())
+        assertThat(new NeighborhoodTask(filter, 2, 1000)
+                        .estimateSize(1, 1 << 20)
+                        .workingBytes())
                 .isLessThan((long) (27.5 * (1 << 20)));
     }
 
