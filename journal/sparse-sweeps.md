@@ -65,6 +65,22 @@ C2 twice left a loop allocating for good, both times because it lacked the exact
 
 The second did not occur at the start commit, and I did not find which change spoiled the profile. Handwritten vector loops have no such cast.
 
+### A third cause, which the start commit also has
+
+Real workers still logged "The JIT compiler did not optimize the loop" for the row filter's backward loops. The test is a first search of `(4..5,1,0..1)` on 6e6 feeder rows without their weekends, on a new two-core worker of a heavily loaded machine.
+All operations were intrinsified, but the loop allocated 176 bytes a step. A worker failed if and only if its deoptimization log had a `class_check` trap in the Vector API's `ImplCache.find`, which runs that branch at the first use of an operator.
+A new class then fails in the same way, so `TieredLoop`'s attempts do not help. I did not find how the trap leads to the allocation, and could not provoke it outside a worker.
+
+| Code | Workers | With the trap | With unoptimized loops |
+|---|---|---|---|
+| The start commit | 7 | 2 | 2, whose searches did not end in 55 s |
+| Casts before stores | 13 | 4 | 4 |
+| **Also a cast of each value that is carried to the next step** | 13, three with AVX2 | 7 | 0 |
+
+- In three failing workers, casts of the loads, or of the operands or results of the division and the negation, did not help.
+- The cast on the back edge replaces the one before the value's final store, so the largest loop keeps its 7,131 bytes of bytecode. With casts at the loop's entry, on its back edge and before the final store, 56 loops exceeded HotSpot's limit of 8,000 bytes for compiled methods.
+- The loops of the sweeps and of the complete series' kernel have no cast on their back edges. I saw no warning about them.
+
 ## What failed
 
 | Attempt | Result |

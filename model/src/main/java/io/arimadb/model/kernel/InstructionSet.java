@@ -34,9 +34,15 @@ public enum InstructionSet {
         }
 
         @Override
-        public void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
+        public void emitExactLocalLoad(CodeBuilder code, int slot) {
+            code.dload(slot);
+        }
+
+        @Override
+        public void emitStore(CodeBuilder code, Runnable value, Runnable address) {
             address.run();
-            code.dload(valueSlot).dastore();
+            value.run();
+            code.dastore();
         }
 
         @Override
@@ -73,13 +79,16 @@ public enum InstructionSet {
         }
 
         @Override
-        public void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
-            // In a large loop C2 inlines the operations late, so it lacks the exact class of their results, and then
-            // sometimes leaves the store out of line. See journal/sparse-sweeps.md.
+        public void emitExactLocalLoad(CodeBuilder code, int slot) {
             code.getstatic(ClassDesc.of(InstructionSet.class.getName()), "VECTOR_CLASS", CD_Class)
-                    .aload(valueSlot)
+                    .aload(slot)
                     .invokevirtual(CD_Class, "cast", MethodTypeDesc.of(CD_Object, CD_Object))
                     .checkcast(CD_DOUBLE_VECTOR);
+        }
+
+        @Override
+        public void emitStore(CodeBuilder code, Runnable value, Runnable address) {
+            value.run();
             address.run();
             code.invokevirtual(
                     CD_DOUBLE_VECTOR, "intoArray", MethodTypeDesc.of(CD_void, CD_double.arrayType(), CD_int));
@@ -149,7 +158,18 @@ public enum InstructionSet {
     /** Fills a register with the double that {@code value} pushes. */
     public abstract void emitBroadcast(CodeBuilder code, Runnable value);
 
-    public abstract void emitStore(CodeBuilder code, int valueSlot, Runnable address);
+    /**
+     * Pushes the local variable in {@code slot}, cast to its exact class. In a large loop C2 inlines the operations late, so it lacks the class
+     * of their results, and may then allocate a vector that is stored or carried to the next step. See journal/sparse-sweeps.md.
+     */
+    public abstract void emitExactLocalLoad(CodeBuilder code, int slot);
+
+    /** @param value pushes a value that has been cast by {@link #emitExactLocalLoad} */
+    public abstract void emitStore(CodeBuilder code, Runnable value, Runnable address);
+
+    public void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
+        emitStore(code, () -> emitExactLocalLoad(code, valueSlot), address);
+    }
 
     public abstract void emitOperator(CodeBuilder code, Operator operator);
 }

@@ -100,13 +100,16 @@ final class TileLoopGenerator {
         // The new values pass through the stack, since one may be the old value of another cell.
         carriedNodes
                 .keySet()
-                .forEach(cell -> code.loadLocal(valueKind, slots[graph.load(cell.buffer(), cell.index())]));
+                .forEach(cell -> instructions.emitExactLocalLoad(code, slots[graph.load(cell.buffer(), cell.index())]));
         carriedNodes.values().stream().toList().reversed().forEach(node -> code.storeLocal(valueKind, slots[node]));
         code.iinc(STEP, isBackward ? -1 : 1)
                 .iinc(STEP_COUNT, -1)
                 .iload(STEP_COUNT)
                 .ifgt(loopStart);
-        carriedNodes.forEach((cell, node) -> instructions.emitStore(code, slots[node], () -> emitAddress(cell)));
+        // With a second cast of each, the largest loops would exceed the 8,000 bytes up to which HotSpot compiles a
+        // method.
+        carriedNodes.forEach((cell, node) ->
+                instructions.emitStore(code, () -> code.loadLocal(valueKind, slots[node]), () -> emitAddress(cell)));
         code.return_();
     }
 
