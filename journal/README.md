@@ -48,8 +48,15 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Declared time grids](declared-time-grids.md)
 - [Filling missing readings](gap-fill.md). **Superseded** as the default by [the likelihood](likelihood-on-chunks.md)
 - [The likelihood on a cluster's chunks](likelihood-on-chunks.md). Its costs are **superseded** by the next entry
-- [The search with gaps at full size](gap-search-at-full-size.md)
-- [Searches on long series with missing readings](gap-search-speed.md). Its solver is **superseded** by [the sparse solver](sparse-solver.md)
+- [Searches on long series with missing readings](gap-search-speed.md). Its solver is **superseded** by [the sparse solver](sparse-solver.md), and its Hessian by the next entries
+- [The search with gaps at full size](gap-search-at-full-size.md), which sums up the following seven
+- [Slow MA roots on series with gaps](slow-roots-with-gaps.md)
+- [Two passes for a long series with gaps](gap-sample.md)
+- [The Hessian of a series with gaps](analytic-hessian.md)
+- [The sweeps of the sparse solver](sparse-sweeps.md)
+- [The sparse solver's work outside its sweeps](missing-row-work.md)
+- [The rounds of a search with gaps, and their tails](search-rounds.md)
+- [The first search on a series with gaps](first-search-with-gaps.md)
 
 ## Chunks and scheduling
 
