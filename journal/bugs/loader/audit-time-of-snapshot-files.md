@@ -6,8 +6,9 @@
 
 **Cause.** A timestamp that is constant in each file was exempt from the comparison, as the time of the export.
 
-**Fix.** An export cannot precede all its rows, so the constant must follow at least one default time. Otherwise the load is refused, with both options.
+**Fix.** An export cannot precede its rows, so the constant must precede no default time. Otherwise the load is refused, with both options.
+The first fix required only that it follow one of them. A second tester defeated that with one reading that was received two seconds early.
 
 **Test.** `CandidateTimeCheckTest.refusesAuditTimestampBesideTheOnlyReadingTime`, which was an expected failure. The tester's script no longer exists.
 
-**Cost.** A first load of forecasts with a constant `issued_at` has the same shape, and now needs `--time-column`.
+**Cost.** A first load of forecasts with a constant `issued_at` has the same shape, and so has a file with rows after its time of export. Both now need `--time-column`.

@@ -38,7 +38,7 @@ interface TimeComparison {
         return false;
     }
 
-    /** A candidate that states a whole date or timestamp. The ends of adjacent intervals, and a timestamp that is constant in each file and follows one of its default times, as that of an export does, are exempt. */
+    /** A candidate that states a whole date or timestamp. The ends of adjacent intervals, and a timestamp that is constant in each file and precedes none of its default times, as that of an export does, are exempt. */
     final class OfTimes implements TimeComparison {
         private final Function<SourceFile, Function<Row, Optional<Time>>> parserFactory;
         private final boolean isDate;
@@ -54,7 +54,7 @@ interface TimeComparison {
         private LocalDateTime latestDefaultTime = LocalDateTime.MIN;
         private boolean varies;
         private boolean doesDefaultVary;
-        private boolean followsDefault;
+        private boolean precedesDefault;
 
         OfTimes(
                 Function<SourceFile, Function<Row, Optional<Time>>> parserFactory,
@@ -76,7 +76,7 @@ interface TimeComparison {
                             firstTimes.addAll(List.of(defaultTime, time));
                         }
                         doesDefaultVary |= !defaultTime.local.equals(firstTimes.getFirst().local);
-                        followsDefault |= time.local.isAfter(defaultTime.local);
+                        precedesDefault |= time.local.isBefore(defaultTime.local);
                         varies |= !time.local.equals(firstTimes.getLast().local);
                         earliestTime = time.local.isBefore(earliestTime) ? time.local : earliestTime;
                         if (defaultTimes.add(defaultTime.local) && defaultTimes.size() > 2) {
@@ -94,7 +94,7 @@ interface TimeComparison {
 
         @Override
         public boolean isExempt() {
-            boolean isExportTime = doesDefaultVary && followsDefault && !varies && !isDate;
+            boolean isExportTime = doesDefaultVary && !precedesDefault && !varies && !isDate;
             boolean isIntervalEnd = defaultTimes.size() == 2
                     && isDate == isDefaultDate
                     && (earliestTime.equals(defaultTimes.last())

@@ -151,11 +151,14 @@ class CandidateTimeCheckTest {
         assertThat(loadIntoNewTable(Files.write(file, lines)).rows()).hasSize(ROW_COUNT - 1);
     }
 
-    @Test
-    void refusesAuditTimestampBesideTheOnlyReadingTime() throws Exception {
+    /** A meter's clock can be fast, so that its reading is received early. */
+    @ParameterizedTest
+    @ValueSource(strings = {"21:10", "17:59"})
+    void refusesAuditTimestampBesideTheOnlyReadingTime(String firstReceivedTime) throws Exception {
         Path file = Files.writeString(
                 directory.resolve("data.csv"),
-                "received_at,meter,start,v\n2024-05-14 21:10,A,2024-05-14 18:00,0\n2024-05-14 21:17,B,2024-05-14 18:00,1\n");
+                "received_at,meter,start,v\n2024-05-14 %s,A,2024-05-14 18:00,0\n2024-05-14 21:17,B,2024-05-14 18:00,1\n"
+                        .formatted(firstReceivedTime));
 
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--time-column start");
     }
