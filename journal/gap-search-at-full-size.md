@@ -96,6 +96,21 @@ The warm Zen 3 rows are medians: of nine searches for the sample and the whole, 
 | Complete | Not worked on, apart from the tails | 0.42 s of computing, and 0.16 s without a call | |
 | Weekly | The [gap solver's](gap-solver.md) dense state | 27 s of computing | |
 
+## Checks
+
+Two models that wrote none of the code tested it on local clusters, with 1.1e6 to 1e7 rows. Both ended before the bound on memory and the row filter's last compilation fix.
+
+| Check | Result |
+|---|---|
+| 803 fits against 4d5ce984 | Coefficients within 1.4e-7 and standard errors within 0.2%, with four exceptions. Two had another maximum. In the others the standard errors differed by up to 3%, and the oracle sided with the new ones |
+| 123 plain fits against a separate Kalman filter | Log-likelihoods within 8e-10. Five fits' coefficients stayed 4e-6 to 4e-5 from its maximum, in the old code too, which may be the noise of its differences |
+| 172 series with outliers or jumps beside gaps | **11 ended at another local maximum than before:** seven higher, and four lower, by up to 9,871. None was below a nested order |
+| 442 repeats with concurrent users, writes, AVX2, and 40 kills and pauses | Equal bits |
+| 39 fits during the rolling upgrade from 0.6.0, with one coordinator | The bits of 0.6.0 |
+| Workers with heaps of 128 to 256 MB | Refused every fit with gaps. CI showed it too. After the bound, the tester's script completes at 128 and 192 MB |
+
+The survey found two faults of regressions with `d = 2`, which 4d5ce984 has too. They are the expected failures of `OpenSurveyFindingsTest`.
+
 ## Wrong guesses
 
 - I read the second run's compiler times, 10 to 14 s on a tenth of the workers, as rare fallbacks to the row filter. There were none in 50,000 evaluations. It was a [deoptimization loop](slow-roots-with-gaps.md) in a new scan of the mask, which no test showed.
