@@ -16,6 +16,7 @@ import io.arimadb.rpc.proto.ProgressResponse;
 import io.arimadb.rpc.search.FitRecorder;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class DrivenSearch {
     private final OutcomeSender sender;
     private final List<FitExecution> groups = new CopyOnWriteArrayList<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Void> fullAdmission = new CompletableFuture<>();
     private int unfinishedCount;
     private volatile @Nullable Priority localPriority;
     private volatile boolean isStopped;
@@ -68,6 +70,11 @@ final class DrivenSearch {
     @Nullable
     Priority getLocalPriority() {
         return localPriority;
+    }
+
+    /** Until this is called, only {@link SearchQueue#GUARANTEED_FITS_PER_OWNER} fits of a series run at a time. */
+    void admitAllFits() {
+        fullAdmission.complete(null);
     }
 
     /** Starts the search as one task on a worker. Does not block. */
@@ -127,7 +134,7 @@ final class DrivenSearch {
                     fits, request.createFitter(), outcome -> addOutcomes(List.of(outcomeEditor.apply(outcome))));
             groups.add(group);
             threads.add(Thread.startVirtualThread(
-                    () -> group.runFits(phaseListener -> opener.openSeries(request, seriesKey, phaseListener))));
+                    () -> group.runFits(phaseListener -> opener.openSeries(request, seriesKey, phaseListener), fullAdmission)));
         });
     }
 

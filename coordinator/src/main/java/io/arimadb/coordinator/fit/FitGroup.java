@@ -3,6 +3,7 @@ package io.arimadb.coordinator.fit;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.TableSeries;
@@ -14,6 +15,7 @@ import io.arimadb.rpc.proto.ProgressResponse;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /** The fits of a search that have the same row options, and therefore share one series and its scans. */
@@ -48,9 +51,14 @@ final class FitGroup extends FitExecution {
      * @param seriesOpener takes the series' phase listener
      */
     void runFits(Function<Consumer<SeriesPhase>, TableSeries> seriesOpener) {
+        runFits(seriesOpener, CompletableFuture.completedFuture(null));
+    }
+
+    /** Runs only {@link SearchQueue#GUARANTEED_FITS_PER_OWNER} fits at a time until {@code fullAdmission} completes. */
+    void runFits(Function<Consumer<SeriesPhase>, TableSeries> seriesOpener, CompletableFuture<Void> fullAdmission) {
         try {
             var _ = TableSeries.callWithSeries(() -> seriesOpener.apply(this::setSeriesPhase), series -> {
-                runThreads(series);
+                runThreads(series, fullAdmission);
                 if (!unstartedFits.isEmpty() && !Thread.currentThread().isInterrupted()) {
                     throw new ArimadbException(
                             ErrorCode.OUT_OF_MEMORY, "a fit needs more memory than its series holds");
@@ -77,7 +85,7 @@ final class FitGroup extends FitExecution {
         }
     }
 
-    private void runThreads(TableSeries series) {
+    private void runThreads(TableSeries series, CompletableFuture<Void> fullAdmission) {
         durationNotice = LikelihoodDuration.formatNotice(
                 fits.stream().map(RunningFit::getOrder).toList(),
                 series.getRowCount(),
@@ -91,14 +99,25 @@ final class FitGroup extends FitExecution {
         // The optimizer computes for long stretches, which on virtual threads would delay all I/O.
         try (ExecutorService threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().daemon().name("fit").factory())) {
-            List<Runnable> tasks = Stream.generate(() -> createFitTask(series))
-                    .limit(threadCount)
-                    .toList();
-            tasks.forEach(threads::execute);
+            CompletableFuture<Void> admissionOrEnd = fullAdmission.copy();
+            IntConsumer threadStarter = count -> Stream.generate(() -> createFitTask(series, admissionOrEnd))
+                    .limit(count)
+                    .toList()
+                    .forEach(threads::execute);
+            int firstCount =
+                    fullAdmission.isDone() ? threadCount : Math.min(threadCount, SearchQueue.GUARANTEED_FITS_PER_OWNER);
+            threadStarter.accept(firstCount);
+            if (firstCount < threadCount) {
+                var _ = Blocking.await(admissionOrEnd);
+                if (fullAdmission.isDone()) {
+                    threadStarter.accept(Math.min(threadCount - firstCount, unstartedFits.size()));
+                }
+            }
         }
     }
 
-    private Runnable createFitTask(TableSeries series) {
+    /** The task completes {@code end} when it takes no further fit. */
+    private Runnable createFitTask(TableSeries series, CompletableFuture<Void> end) {
         AtomicReference<RunningFit> currentFit = new AtomicReference<>();
         TableSeries handle =
                 series.observe(report -> requireNonNull(currentFit.get()).recordReport(report));
@@ -111,6 +130,8 @@ final class FitGroup extends FitExecution {
                             && handle.findReopener().isPresent();
                     return needsMemory ? Optional.empty() : Optional.of(outcome);
                 });
+            } finally {
+                end.complete(null);
             }
         };
     }

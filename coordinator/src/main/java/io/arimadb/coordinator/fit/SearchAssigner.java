@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,16 +129,27 @@ final class SearchAssigner {
         for (Priority priority : Priority.values()) {
             SearchQueue.Load load = createLoad(memoryBytes, priority);
             SearchQueue.Entry entry;
-            while ((entry = queue.pollSearch(load, priority)) != null) {
+            while ((entry = pollSearch(load, priority)) != null) {
                 if (priority == Priority.INTERACTIVE) {
                     preemptBatchSearches(entry, memoryBytes);
                 }
-                AssignedSearch search = new AssignedSearch(entry, chooseDriver(entry));
-                Metrics.timer("arimadb.search.queue.wait").record(addAssignedSearch(search));
-                addLoad(load, search);
+                AssignedSearch search = assignedSearches.get(entry.searchId());
+                if (search == null) {
+                    search = new AssignedSearch(entry, chooseDriver(entry));
+                    Metrics.timer("arimadb.search.queue.wait").record(addAssignedSearch(search));
+                    addLoad(load, search);
+                } else {
+                    // The search was limited, and is now admitted in full.
+                    load = createLoad(memoryBytes, priority);
+                }
                 changeListener.accept(search.driverId);
             }
         }
+    }
+
+    private SearchQueue.@Nullable Entry pollSearch(SearchQueue.Load load, Priority priority) {
+        SearchQueue.Entry entry = queue.pollSearch(load, priority);
+        return entry == null && priority == Priority.INTERACTIVE ? queue.limitSearch(load) : entry;
     }
 
     /** Returns the driver of {@code table}. See {@link TableRouter#routeTable}. */
@@ -169,6 +181,9 @@ final class SearchAssigner {
         assignedSearches.forEach((searchId, search) -> {
             if (search.driverId == driverId) {
                 assignment.addSearchIds(searchId);
+                if (queue.isLimited(searchId)) {
+                    assignment.addLimitedSearchIds(searchId);
+                }
             }
         });
         return assignment.putAllDriverIdsByTableId(router.getRoutes()).build();
@@ -179,7 +194,10 @@ final class SearchAssigner {
         waitingSearchIdsByDriverId.put(driverId, Set.copyOf(status.getWaitingSearchIdsList()));
         if (inquiredIds.add(driverId)) {
             for (long searchId : status.getRunningSearchIdsList()) {
-                queue.removeSearch(searchId).ifPresent(entry -> addAssignedSearch(new AssignedSearch(entry, driverId)));
+                if (!assignedSearches.containsKey(searchId)) {
+                    queue.removeSearch(searchId)
+                            .ifPresent(entry -> addAssignedSearch(new AssignedSearch(entry, driverId)));
+                }
             }
         }
     }
@@ -316,10 +334,11 @@ final class SearchAssigner {
 
     private void addLoad(SearchQueue.Load load, AssignedSearch assigned) {
         Search search = state.getSearch(assigned.entry.searchId());
+        SearchQueue.Entry entry = queue.isLimited(search.id()) ? assigned.entry.limitFits() : assigned.entry;
         load.addFits(
-                assigned.entry,
+                entry,
                 Ints.min(
-                        assigned.entry.fitCount(),
+                        entry.fitCount(),
                         search.getFitCount() - search.outcomesByFitId().size(),
                         FitGroup.MAX_THREAD_COUNT),
                 waitingSearchIdsByDriverId

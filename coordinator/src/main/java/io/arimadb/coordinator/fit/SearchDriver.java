@@ -225,13 +225,20 @@ final class SearchDriver implements AutoCloseable {
         stopSearches(search ->
                 search.isStopped() || !assignedIds.contains(search.getSearch().id()));
         crashHistory.retainScores(state.getPinnedSnapshots().keySet().stream().map(state::getSearch));
+        Set<Long> limitedIds = Set.copyOf(assignment.getLimitedSearchIdsList());
         for (long searchId : assignment.getSearchIdsList()) {
             TableSnapshot snapshot = state.getPinnedSnapshots().get(searchId);
-            if (snapshot != null && !searchesById.containsKey(searchId)) {
-                startSearch(
-                        new DrivenSearch(state.getSearch(searchId), assignment.getPosition(), sender),
-                        snapshot,
-                        seriesSource);
+            if (snapshot != null) {
+                DrivenSearch running = searchesById.get(searchId);
+                DrivenSearch search = running != null
+                        ? running
+                        : new DrivenSearch(state.getSearch(searchId), assignment.getPosition(), sender);
+                if (!limitedIds.contains(searchId)) {
+                    search.admitAllFits();
+                }
+                if (running == null) {
+                    startSearch(search, snapshot, seriesSource);
+                }
             }
         }
     }

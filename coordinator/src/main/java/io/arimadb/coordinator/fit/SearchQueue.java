@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Searches whose chunks exceed the workers' memory together would evict each other's on every pass, so a search also
  * waits until its chunks fit beside those of its size class. No search that needs memory overtakes it.
+ *
+ * <p>A search that has to wait still starts if its owner runs fewer than {@link #GUARANTEED_FITS_PER_OWNER} fits. If it has more fits
+ * than that, it is <i>limited</i> to that many at a time, and stays in the queue until it is admitted in full.
  */
 final class SearchQueue {
     static final int MAX_FITS_PER_SIZE_CLASS = 192;
@@ -47,6 +51,7 @@ final class SearchQueue {
     private static final long MAX_MEDIUM_ROW_COUNT = 500_000_000;
 
     private final Map<Long, Entry> entriesBySearchId = new TreeMap<>();
+    private final Set<Long> limitedSearchIds = new HashSet<>();
 
     enum SizeClass {
         SHORT,
@@ -59,6 +64,11 @@ final class SearchQueue {
             long searchId, UserIdentity owner, long rowCount, ChunkDemand demand, int fitCount, Priority priority) {
         long tableId() {
             return demand.getTableId();
+        }
+
+        Entry limitFits() {
+            return new Entry(
+                    searchId, owner, rowCount, demand, Math.min(fitCount, GUARANTEED_FITS_PER_OWNER), priority);
         }
 
         SizeClass getSizeClass() {
@@ -157,14 +167,21 @@ final class SearchQueue {
 
     void addSearch(Entry entry) {
         entriesBySearchId.put(entry.searchId(), entry);
+        limitedSearchIds.remove(entry.searchId());
     }
 
     Optional<Entry> removeSearch(long searchId) {
+        limitedSearchIds.remove(searchId);
         return Optional.ofNullable(entriesBySearchId.remove(searchId));
+    }
+
+    boolean isLimited(long searchId) {
+        return limitedSearchIds.contains(searchId);
     }
 
     void retainSearches(Set<Long> searchIds) {
         entriesBySearchId.keySet().retainAll(searchIds);
+        limitedSearchIds.retainAll(searchIds);
     }
 
     boolean isEmpty() {
@@ -182,10 +199,23 @@ final class SearchQueue {
         for (Entry entry : candidates) {
             if ((!blockedClasses.contains(entry.getSizeClass()) && load.hasMemoryFor(entry))
                     || load.isGuaranteedMemory(entry)) {
-                return entriesBySearchId.remove(entry.searchId());
+                return removeSearch(entry.searchId()).orElseThrow();
             }
             if (!load.isTableWaitingForWorkers(entry)) {
                 blockedClasses.add(entry.getSizeClass());
+            }
+        }
+        return null;
+    }
+
+    /** Returns the oldest interactive search of an owner who runs fewer than the guaranteed fits, and marks it as limited. */
+    @Nullable
+    Entry limitSearch(Load load) {
+        for (Entry entry : entriesBySearchId.values()) {
+            if (entry.priority() == Priority.INTERACTIVE
+                    && load.getOwnerFitCount(entry) < GUARANTEED_FITS_PER_OWNER
+                    && limitedSearchIds.add(entry.searchId())) {
+                return entry;
             }
         }
         return null;

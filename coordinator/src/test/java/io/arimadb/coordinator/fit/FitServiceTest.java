@@ -374,6 +374,46 @@ class FitServiceTest {
     }
 
     @Test
+    void ownerRunsFourFitsUntilItsChunksFit() {
+        source.setChunkMemoryBytes(1500 * Double.BYTES);
+        createTable("small", 1000);
+        source.pauseTable("load");
+        source.pauseTable("small");
+        long slowId = submitSearch("load", "(1..3,0,0..1)");
+        await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 1 + 6);
+
+        long limitedId = fits.submitSearch(createRequest(fixture.createUser("other"), "small", "value", "(1..4,0,0..2)"));
+
+        // Each series counts once, and once more for each fit that runs.
+        await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 1 + 6 + 1 + 4);
+        source.resumeTable("load");
+        assertThat(waitForSearch(slowId)).extracting(FitRow::status).containsOnly(FitStatus.COMPLETE);
+        await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 1 + 12);
+        source.resumeTable("small");
+        assertThat(waitForSearch(limitedId))
+                .extracting(FitRow::status)
+                .hasSize(12)
+                .containsOnly(FitStatus.COMPLETE);
+        assertThat(source.countOpenings("small")).isEqualTo(1);
+    }
+
+    @Test
+    void limitedSearchEndsWhileAnotherOwnerHoldsTheMemory() {
+        source.setChunkMemoryBytes(1500 * Double.BYTES);
+        createTable("small", 1000);
+        source.pauseTable("load");
+        long slowId = submitSearch("load", "(1..3,0,0..1)");
+
+        long limitedId = fits.submitSearch(createRequest(fixture.createUser("other"), "small", "value", "(1..4,0,0..2)"));
+
+        assertThat(waitForSearch(limitedId))
+                .extracting(FitRow::status)
+                .hasSize(12)
+                .containsOnly(FitStatus.COMPLETE);
+        assertThat(fits.getSearchFits(slowId)).extracting(FitRow::status).containsOnly(FitStatus.RUNNING);
+    }
+
+    @Test
     void shortSeriesOvertakesAFullQueueOfLongOnes() {
         List<Long> searchIds = new ArrayList<>();
         for (String table : List.of("long1", "long2", "long3")) {

@@ -49,6 +49,7 @@ final class LocalSeriesSource implements SeriesSource {
     static final SeriesPhase BLOCKED_PHASE = new SeriesPhase.WaitingForWorkers("blocked by the test");
 
     private final Set<String> blockedTables = ConcurrentHashMap.newKeySet();
+    private final Set<String> pausedTables = ConcurrentHashMap.newKeySet();
     private final Set<UserIdentity> users = ConcurrentHashMap.newKeySet();
     private final AtomicInteger openCount = new AtomicInteger();
     private final Multiset<String> openedTables = ConcurrentHashMultiset.create();
@@ -79,6 +80,15 @@ final class LocalSeriesSource implements SeriesSource {
     /** Makes the table's passes wait, as they do for an unreachable block. */
     void blockTable(String name) {
         blockedTables.add(name);
+    }
+
+    /** Makes the table's passes last until {@link #resumeTable}, as those of a slow order do. */
+    void pauseTable(String name) {
+        pausedTables.add(name);
+    }
+
+    void resumeTable(String name) {
+        pausedTables.remove(name);
     }
 
     /** Makes {@link #open} wait while {@code seriesCount} series are open, as a full memory budget does. */
@@ -188,6 +198,9 @@ final class LocalSeriesSource implements SeriesSource {
         public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
             while (blockedTables.contains(request.snapshot().name())) {
                 request.phaseListener().accept(BLOCKED_PHASE);
+                Blocking.sleep(Duration.ofMillis(20));
+            }
+            while (pausedTables.contains(request.snapshot().name())) {
                 Blocking.sleep(Duration.ofMillis(20));
             }
             listener.accept(new PassReport(getChunkCount(), getRowCount(), 0, Duration.ZERO));

@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
@@ -125,15 +124,37 @@ class SearchQueueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the guarantee covers only a search of at most 4 fits",
-            withExceptions = AssertionError.class)
     void searchOfManyOrdersStartsWhileAnotherOwnerHoldsTheMemory() {
         load = new SearchQueue.Load(0);
         addSearch(1, "busy", 1, 1000, 12);
         addSearch(2, "second", 2, 1000, 12);
+        addSearch(3, "second", 3, 1000, 12);
+        addSearch(4, "busy", 4, 1000, 12);
 
-        assertThat(startSearches()).contains(2L);
+        assertThat(startSearches()).containsExactly(1L);
+        assertThat(startLimitedSearches()).containsExactly(2L);
+        assertThat(queue.isLimited(2)).isTrue();
+
+        load = new SearchQueue.Load(0);
+        assertThat(startSearches()).containsExactly(2L);
+        assertThat(queue.isLimited(2)).isFalse();
+    }
+
+    @Test
+    void everyOwnerRunsFitsWhenTheSizeClassIsFull() {
+        IntStream.rangeClosed(1, 40).forEach(id -> addSearch(id, "owner" + id, id, 1000, 12));
+
+        assertThat(startSearches()).hasSize(16);
+        assertThat(startLimitedSearches()).hasSize(24).startsWith(17L);
+    }
+
+    private List<Long> startLimitedSearches() {
+        List<Long> searchIds = new ArrayList<>();
+        for (SearchQueue.Entry entry = queue.limitSearch(load); entry != null; entry = queue.limitSearch(load)) {
+            load.addFits(entry.limitFits(), entry.limitFits().fitCount(), false);
+            searchIds.add(entry.searchId());
+        }
+        return searchIds;
     }
 
     private void addSearch(long searchId, String owner, long tableId, long rowCount, int fitCount) {
