@@ -76,6 +76,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Many analysts at once](analysts-under-load.md)
 - [The driver at 50,000 chunks, and the queue of scans](scan-queue.md)
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
+- [The limits at full size](limits-at-full-size.md)
 - [From 100 to 1,000 machines](scaling.md)
 - [Where the time goes](where-the-time-goes.md)
 - [One run on 500 machines](large-cluster.md)

@@ -53,7 +53,7 @@ in full would run 40 analysts of one table six at a time. An owner's four guaran
 
 Admitting after planning would give exact chunks. It was not built: a planned series holds the coordinator's heap, and would wait for searches that may need that heap.
 
-**Cost.** A slow search that fills the memory delays the larger searches of its class until it ends.
+**Cost.** While a slow search fills the memory, the larger searches of its class [run four fits at a time](bugs/searches/guarantee-for-large-searches.md).
 
 ## Found on the way
 

@@ -133,8 +133,8 @@ final class DrivenSearch {
             FitGroup group = new FitGroup(
                     fits, request.createFitter(), outcome -> addOutcomes(List.of(outcomeEditor.apply(outcome))));
             groups.add(group);
-            threads.add(Thread.startVirtualThread(
-                    () -> group.runFits(phaseListener -> opener.openSeries(request, seriesKey, phaseListener), fullAdmission)));
+            threads.add(Thread.startVirtualThread(() -> group.runFits(
+                    phaseListener -> opener.openSeries(request, seriesKey, phaseListener), fullAdmission)));
         });
     }
 

@@ -382,7 +382,8 @@ class FitServiceTest {
         long slowId = submitSearch("load", "(1..3,0,0..1)");
         await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 1 + 6);
 
-        long limitedId = fits.submitSearch(createRequest(fixture.createUser("other"), "small", "value", "(1..4,0,0..2)"));
+        long limitedId =
+                fits.submitSearch(createRequest(fixture.createUser("other"), "small", "value", "(1..4,0,0..2)"));
 
         // Each series counts once, and once more for each fit that runs.
         await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 1 + 6 + 1 + 4);
@@ -404,7 +405,8 @@ class FitServiceTest {
         source.pauseTable("load");
         long slowId = submitSearch("load", "(1..3,0,0..1)");
 
-        long limitedId = fits.submitSearch(createRequest(fixture.createUser("other"), "small", "value", "(1..4,0,0..2)"));
+        long limitedId =
+                fits.submitSearch(createRequest(fixture.createUser("other"), "small", "value", "(1..4,0,0..2)"));
 
         assertThat(waitForSearch(limitedId))
                 .extracting(FitRow::status)

@@ -1,0 +1,17 @@
+# A search of over four orders got none of its owner's guaranteed fits
+
+**Found by** a model that tested the limits of 0.6.0 (K27, `stress_k27_slow_search_blocks_size_class`).
+
+**How it showed.** While one user's slow search filled the workers' chunk memory, another user's twelve orders stayed `queued` until it ended. The same held for the
+seventeenth owner in a full size class.
+
+**Cause.** The queue admitted only whole searches, so "an owner can always run 4 fits" covered only a search of at most four.
+
+**Fix.** If its owner runs fewer than four fits in the class, a search that has to wait starts anyway, *limited* to four fits at a time. It stays in the queue, and its
+other threads start when it is admitted in full, without repeating any work. Admitting it whole would have been simpler, but would lift the limit on running fits for
+any number of owners.
+
+**Cost.** Owners whose tables together exceed the workers' memory now evict each other's chunks, where they used to wait in turn. Four fits at a time share fewer passes than twelve.
+An assignment has a new field; a driver of 0.6.0 ignores it, and runs all fits.
+
+**Tests.** `FitServiceTest.ownerRunsFourFitsUntilItsChunksFit` and `limitedSearchEndsWhileAnotherOwnerHoldsTheMemory`, and two of `SearchQueueTest`.
