@@ -5,10 +5,13 @@
 
 **Cause.** `ResidualWindow` omitted the residuals after the first 128 equal readings, but kept those 128.
 
-**Fix.** With regressors or Fourier terms, it removes them once the meter counts as stuck, and a backtest then estimates the variance again. The variance that a fit stores changes from estimator version 3.
+**Fix.** It removes them once the meter counts as stuck, and a backtest then estimates the variance again. The variance that a fit stores changes from estimator version 3.
 
-**Open.** Models without regressors have the same fault (17 to 22 times). The same change would alter the stored intervals of complete series, which must keep their bits.
+Models without regressors had the same fault (17 to 22 times). Their coefficients keep their bits, and so do their stored intervals unless the meter was stuck.
 
-**Test.** `StuckMeterTest.meterStuckFarFromItsLevelKeepsTheWidthOfARegression`; `meterStuckFarFromItsLevelKeepsTheWidthOfAPlainModel` is expected to fail.
+**Test.** `StuckMeterTest.meterStuckFarFromItsLevelKeepsTheWidthOfARegression`; `meterStuckFarFromItsLevelKeepsTheWidthOfAPlainModel`; `RecentVarianceTest.onlyAFitOfVersionThreeStoresAVarianceWithoutTheFirstStuckReadings`.
+
+`stuckReadingsDoNotNarrowTheIntervals` required every width factor to exceed 0.4. For `(1,1,1)` that held only because the stuck residuals forced the pooled variance: the same meter without stuck readings has
+0.29 to 0.34, and the stuck one now has 0.25. That order must now keep three quarters of the working meter's factor. The other orders keep the limit.
 
 **Cost.** None.

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param includeMean null to fit a mean exactly when the order has no differencing; with differencing the mean is drift
  * @param seedStates whether a chunk may derive its start state from the rows before it when the recurrence decays fast
+ * @param omitsDependentRegressors whether a regressor column whose coefficient the rows do not determine gets 0, instead of failing the fit
  */
 public record FitOptions(
         Method method,
@@ -14,9 +15,10 @@ public record FitOptions(
         InitialValues initialValues,
         Lagging lagging,
         boolean seedStates,
-        EstimatorVersion version) {
-    public static final FitOptions DEFAULT =
-            new FitOptions(Method.CSS, null, InitialValues.SUMMARY, Lagging.CORRECTED, true, EstimatorVersion.LATEST);
+        EstimatorVersion version,
+        boolean omitsDependentRegressors) {
+    public static final FitOptions DEFAULT = new FitOptions(
+            Method.CSS, null, InitialValues.SUMMARY, Lagging.CORRECTED, true, EstimatorVersion.LATEST, false);
 
     /** How the likelihood treats the first rows. The names are those of R's {@code arima}. */
     public enum Method {
@@ -62,26 +64,39 @@ public record FitOptions(
     }
 
     public FitOptions withMethod(Method value) {
-        return new FitOptions(value, includeMean, initialValues, lagging, seedStates, version);
+        return new FitOptions(
+                value, includeMean, initialValues, lagging, seedStates, version, omitsDependentRegressors);
     }
 
     public FitOptions withIncludeMean(@Nullable Boolean value) {
-        return new FitOptions(method, value, initialValues, lagging, seedStates, version);
+        return new FitOptions(method, value, initialValues, lagging, seedStates, version, omitsDependentRegressors);
     }
 
     public FitOptions withInitialValues(InitialValues value) {
-        return new FitOptions(method, includeMean, value, lagging, seedStates, version);
+        return new FitOptions(method, includeMean, value, lagging, seedStates, version, omitsDependentRegressors);
     }
 
     public FitOptions withLagging(Lagging value) {
-        return new FitOptions(method, includeMean, initialValues, value, seedStates, version);
+        return new FitOptions(method, includeMean, initialValues, value, seedStates, version, omitsDependentRegressors);
     }
 
     public FitOptions withSeedStates(boolean value) {
-        return new FitOptions(method, includeMean, initialValues, lagging, value, version);
+        return new FitOptions(method, includeMean, initialValues, lagging, value, version, omitsDependentRegressors);
     }
 
     public FitOptions withVersion(EstimatorVersion value) {
-        return new FitOptions(method, includeMean, initialValues, lagging, seedStates, value);
+        return new FitOptions(method, includeMean, initialValues, lagging, seedStates, value, omitsDependentRegressors);
+    }
+
+    /** Returns the options for one of many series, whose caller cannot remove a regressor from that series alone. */
+    public FitOptions toEachSeriesOptions() {
+        return new FitOptions(
+                method,
+                includeMean,
+                initialValues,
+                lagging,
+                seedStates,
+                version,
+                version.isAtLeast(EstimatorVersion.THIRD));
     }
 }

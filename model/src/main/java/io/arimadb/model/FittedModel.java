@@ -120,10 +120,14 @@ public record FittedModel(
     }
 
     public FittedModel withCoefficients(double[] values) {
+        return withCoefficients(values, standardErrors);
+    }
+
+    public FittedModel withCoefficients(double[] values, double[] errors) {
         return new FittedModel(
                 order,
                 values,
-                standardErrors,
+                errors,
                 rowCount,
                 sums,
                 atBoundary,
@@ -195,7 +199,10 @@ public record FittedModel(
 
     /** Returns the number of coefficients, the mean and the regressors included, plus 1 for the residual variance, as R counts it. */
     public int getParameterCount() {
-        return coefficients.length + regression.coefficients().length + 1;
+        return coefficients.length
+                + regression.coefficients().length
+                - (int) regression.streamOmittedTerms().count()
+                + 1;
     }
 
     public double getAic() {

@@ -1,5 +1,8 @@
 package io.arimadb.model;
 
+import java.util.Set;
+import java.util.stream.IntStream;
+
 /**
  * The coefficients of the regressors, whose errors an ARIMA model describes.
  *
@@ -7,4 +10,20 @@ package io.arimadb.model;
  */
 public record RegressionEstimate(double[] coefficients, double[] standardErrors) {
     public static final RegressionEstimate NONE = new RegressionEstimate(new double[0], new double[0]);
+
+    /** Returns this estimate with the terms at {@code indexes} marked as omitted. */
+    public RegressionEstimate omitTerms(Set<Integer> indexes) {
+        RegressionEstimate estimate = new RegressionEstimate(coefficients.clone(), standardErrors.clone());
+        for (int index : indexes) {
+            estimate.coefficients[index] = 0;
+            estimate.standardErrors[index] = Double.NaN;
+        }
+        return estimate;
+    }
+
+    /** Returns the indexes of the terms that were not estimated. Each has the coefficient 0, and no standard error. */
+    public IntStream streamOmittedTerms() {
+        return IntStream.range(0, coefficients.length)
+                .filter(index -> coefficients[index] == 0 && Double.isNaN(standardErrors[index]));
+    }
 }

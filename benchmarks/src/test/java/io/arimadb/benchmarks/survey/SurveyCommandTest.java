@@ -21,6 +21,8 @@ class SurveyCommandTest {
                 "--dirty --cases 1 --defects INDICATOR --min-rows 1.06e6 --max-rows 1.06e6 --orders (0,0,0)",
                 "--dirty --cases 1 --defects UNOBSERVED_PHASES,STRAY_READINGS --min-rows 1.06e6 --max-rows 1.06e6 --orders (0,1,0)[7]",
                 "--dirty --cases 1 --defects GAPS,JUMP --min-rows 1.06e6 --max-rows 1.06e6 --orders (1,1,0)",
+                "--dirty --cases 1 --defects WEAK_REGRESSOR,UNOBSERVED_PHASES,JUMP --seed 92004 --min-rows 1113806 --max-rows 1113806 --orders (1,2,0) --chunk-rows 105111",
+                "--dirty --cases 1 --defects WEAK_REGRESSOR,STRAY_READINGS --seed 7323 --min-rows 2070107 --max-rows 2070107 --orders (1,2,0) --chunk-rows 1522030",
                 "--cases 1 --kinds LOAD --seed 1131 --min-rows 13 --max-rows 13 --orders (5,2,2..3) --chunk-rows 3 --method ml",
                 "--cases 1 --kinds LOAD --seed 383 --min-rows 10713 --max-rows 10713 --orders (4,2,4) --chunk-rows 1000 --gaps LONG_RUNS",
                 "--cases 1 --kinds LOAD --seed 301 --min-rows 9563 --max-rows 9563 --orders (3,2,3..4) --chunk-rows 1000 --gaps RUNS",

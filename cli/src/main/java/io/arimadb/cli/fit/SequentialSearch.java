@@ -19,6 +19,8 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.SequentialSeries;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.CommonInterval;
 import io.arimadb.model.plan.MergedRows;
 import io.arimadb.model.plan.MergedSeries;
 import io.arimadb.model.plan.PlannedReadings;
@@ -45,6 +47,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -134,10 +137,22 @@ final class SequentialSearch {
 
     private SequentialSeries mergeSeries(
             SequencedMap<Object, SortedColumn> series, SeriesDescriptor key, SeriesMode mode, FitOptions options) {
+        RowOptions rowOptions = key.toReadingOptions();
+        Optional<CommonInterval> common = CommonInterval.find(
+                series.values().stream()
+                        .map(column -> findSpan(column, rowOptions).orElse(SeriesSpan.EMPTY))
+                        .toList(),
+                rowOptions);
         List<PlannedReadings> parts = new ArrayList<>();
         series.forEach((id, column) -> {
+            RowOptions ownOptions = common.filter(interval -> findSpan(column, rowOptions)
+                            .map(interval::replacesInterval)
+                            .or(() -> findSpan(column, interval.options()).map(CommonInterval::isShort))
+                            .orElse(false))
+                    .map(CommonInterval::options)
+                    .orElse(rowOptions);
             try {
-                parts.add(PlannedReadings.create(column.readings(), key.toReadingOptions(), columns));
+                parts.add(PlannedReadings.create(column.readings(), ownOptions, columns));
             } catch (ArimadbException e) {
                 throw new ArimadbException(
                         e.getCode(), MergedSeries.formatMessage(id, String.valueOf(e.getMessage())), e);
@@ -155,6 +170,15 @@ final class SequentialSearch {
                 merged.findDefaultChunks(),
                 options,
                 regressors);
+    }
+
+    /** Returns nothing if {@code options} refuse the series. */
+    private Optional<SeriesSpan> findSpan(SortedColumn column, RowOptions options) {
+        try {
+            return Optional.of(SeriesSpan.of(PlannedReadings.create(column.readings(), options, columns)));
+        } catch (ArimadbException _) {
+            return Optional.empty();
+        }
     }
 
     private SequentialSeries createSeries(SortedColumn column, SeriesDescriptor key, FitOptions options) {

@@ -4,6 +4,7 @@ import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -26,12 +27,17 @@ final class OrderChoice extends FitExecution {
     }
 
     ChosenOrders chooseOrders(SeriesOpener opener) {
+        return chooseOrders(
+                opener, SearchDefinitions.toRequest(search.definition()).fitOptions());
+    }
+
+    ChosenOrders chooseOrders(SeriesOpener opener, FitOptions options) {
         SearchRequest request = SearchDefinitions.toRequest(search.definition());
         OrderSelector.Source source = (order, action) -> TableSeries.callWithSeries(
                 () -> opener.openSeries(request, request.series().resolveFor(order), this::setSeriesPhase),
                 series -> action.apply(new OrderSelector.Input(
                         series, series.getPlan(), series.findRegression().orElse(null))));
-        return SeriesMessages.toMessage(OrderSelector.chooseOrders(source, request.fitOptions()));
+        return SeriesMessages.toMessage(OrderSelector.chooseOrders(source, options));
     }
 
     @Override

@@ -431,7 +431,8 @@ public final class SeriesAnalyses {
         if (!stored.getOutcome().getErrorCode().isEmpty()) {
             return new Refusal(model.seriesId, describeFailedFit(stored));
         }
-        int ordinal = source.table.series().findOrdinal(model.seriesId);
+        int ordinal =
+                SeriesSelection.findOrdinal(source.table.series(), source.table.schema(), model.seriesId.toString());
         if (ordinal == SeriesDictionary.NOT_FOUND) {
             return new Refusal(model.seriesId, describeAbsentSeries(source.table));
         }

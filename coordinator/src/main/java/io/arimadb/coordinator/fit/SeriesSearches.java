@@ -15,6 +15,7 @@ import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.Order;
+import io.arimadb.model.search.OrderFitter;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.block.BlockMessages;
@@ -127,7 +128,7 @@ public final class SeriesSearches {
                     orders.stream()
                             .map(order -> request.series().resolveFor(order).toRowOptions())
                             .toList(),
-                    request.fitOptions(),
+                    request.fitOptions().toEachSeriesOptions(),
                     request.regression(),
                     request.hasAutomaticOrders());
             long stateBytes = orders.stream()
@@ -266,13 +267,15 @@ public final class SeriesSearches {
             try {
                 Optional<ChosenOrders> choice = search.hasOrders()
                         ? Optional.empty()
-                        : Optional.of(new OrderChoice(search).chooseOrders(opener));
+                        : Optional.of(new OrderChoice(search).chooseOrders(opener, spec.fitOptions()));
                 Search chosen = choice.map(search::withChoice).orElse(search);
                 SearchRequest resolved = SearchDefinitions.toRequest(chosen.definition());
                 RunningFit.groupBySeries(chosen, chosen.getRunningFitIds())
                         .forEach((key, group) -> new FitGroup(
                                         group,
-                                        resolved.createFitter(),
+                                        new OrderFitter(
+                                                resolved.listOrders(),
+                                                resolved.fitOptions().toEachSeriesOptions()),
                                         outcome -> outcomes.put(
                                                 outcome.getFitId(),
                                                 choice.map(orders -> outcome.toBuilder()

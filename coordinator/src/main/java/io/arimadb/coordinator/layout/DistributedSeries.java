@@ -11,6 +11,7 @@ import io.arimadb.coordinator.pass.PassSize;
 import io.arimadb.coordinator.pass.PassTask;
 import io.arimadb.coordinator.pass.ReducedPass;
 import io.arimadb.coordinator.pass.SegmentedPass;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.plan.SeriesPlan;
@@ -201,6 +202,13 @@ final class DistributedSeries implements TableSeries {
     @Override
     public TableSeries markGaps(int period) {
         return createView(GapFill.createMarking(period));
+    }
+
+    @Override
+    public ChunkedSeries markBreaks(int period) {
+        return getPlan().version().isAtLeast(EstimatorVersion.THIRD)
+                ? createView(GapFill.createBreakMarking(period))
+                : markGaps(period);
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** Cuts a {@link MergedSeries} into derived chunks. */
@@ -78,20 +79,19 @@ final class MergedPlanner {
                     index < pieces.size() && pieces.get(index).firstPosition() <= range.lastKey();
                     index++) {
                 MergedSeries.Piece piece = pieces.get(index);
-                chunk.addPiecesBuilder()
+                DerivedChunk.Piece.Builder message = chunk.addPiecesBuilder()
                         .setOrdinal(ordinals[piece.index()])
                         .setFirstPosition(piece.firstPosition())
                         .setRowCount(piece.span().readingCount());
                 SeriesExtents.Extent extent = extents.get(piece.index());
+                Optional.ofNullable(extent.options()).ifPresent(message::setRowOptions);
                 chunk.getCopiesBuilder().addMinVersions(extent.version()).addStoredRowCounts(extent.storedRowCount());
                 if (index == firstIndex
                         || piece.firstPosition() - range.firstKey() <= range.lastKey() - piece.firstPosition()) {
                     chunk.getCopiesBuilder().setOwnerWorkerId(extent.ownerId());
                 }
                 readingCount += piece.span().readingCount();
-                positionCount += Math.min(range.lastKey(), piece.getLastPosition())
-                        - Math.max(range.firstKey(), piece.firstPosition())
-                        + 1;
+                positionCount += piece.computeRowBound(range.firstKey(), range.lastKey());
             }
             if (positionCount > 0) {
                 intervals.add(new CountedInterval(

@@ -10,6 +10,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Maps;
 import com.google.common.collect.RangeMap;
+import com.google.common.primitives.ImmutableLongArray;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
@@ -19,6 +20,8 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.model.Order;
+import io.arimadb.model.plan.CommonInterval;
+import io.arimadb.model.plan.CountedRows;
 import io.arimadb.model.plan.SeriesSpan;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.chunk.GridMessages;
@@ -29,17 +32,20 @@ import io.arimadb.rpc.proto.SeriesExtent;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.proto.SeriesSnapshotId;
+import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.TimeRange;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeriesExtents {
     /** A description, with an error or a warning in some. */
-    static final long BYTES_PER_SERIES = 232;
+    static final long BYTES_PER_SERIES = 248;
 
     /** A task reads a series as a whole, and its rows must fit in one message. */
     private static final int MAX_ROW_COUNT = 1 << 22;
@@ -76,11 +82,17 @@ final class SeriesExtents {
      * @param error null unless the row options refuse the series
      * @param version that at which the series was described
      * @param ownerId see {@link SeriesOwners}
+     * @param options null unless they replace the search's, for a {@link CommonInterval}
      */
     record Extent(
-            SeriesSpan span, long storedRowCount, @Nullable AnalysisResponse error, long version, int ownerId) {
+            SeriesSpan span,
+            long storedRowCount,
+            @Nullable AnalysisResponse error,
+            long version,
+            int ownerId,
+            @Nullable RowOptionsMessage options) {
         Extent withOwner(int workerId) {
-            return workerId == ownerId ? this : new Extent(span, storedRowCount, error, version, workerId);
+            return workerId == ownerId ? this : new Extent(span, storedRowCount, error, version, workerId, options);
         }
     }
 
@@ -102,7 +114,9 @@ final class SeriesExtents {
             for (Extent extent : extents) {
                 byteCount += extent == null
                         ? 0
-                        : BYTES_PER_SERIES + extent.span.warning().length();
+                        : BYTES_PER_SERIES
+                                + extent.span.warning().length()
+                                + extent.span.countedRows().estimateBytes();
             }
             return byteCount;
         }
@@ -133,6 +147,40 @@ final class SeriesExtents {
 
     /** Returns an extent for each of {@code ordinals}, which are in the order of the merged series. */
     List<Extent> describeSeries(SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals) {
+        List<Extent> extents = describeWithOptions(context, columnIndex, options, ordinals);
+        CommonInterval common = CommonInterval.find(
+                        Lists.transform(extents, Extent::span), SeriesMessages.toRowOptions(options, Order.of(0, 0, 0)))
+                .orElse(null);
+        if (common == null) {
+            return extents;
+        }
+        // A refused series has no span, so only another description shows whether it is short.
+        int[] indexes = IntStream.range(0, ordinals.length)
+                .filter(index -> extents.get(index).error != null || common.replacesInterval(extents.get(index).span))
+                .toArray();
+        if (indexes.length == 0) {
+            return extents;
+        }
+        RowOptionsMessage commonOptions = SeriesMessages.toMessage(common.options());
+        List<Extent> replacements = describeWithOptions(
+                context,
+                columnIndex,
+                commonOptions,
+                Arrays.stream(indexes).map(index -> ordinals[index]).toArray());
+        for (int i = 0; i < indexes.length; i++) {
+            Extent own = extents.get(indexes[i]);
+            Extent next = replacements.get(i);
+            if (own.error == null || (next.error == null && CommonInterval.isShort(next.span))) {
+                extents.set(
+                        indexes[i],
+                        new Extent(next.span, own.storedRowCount, next.error, own.version, own.ownerId, commonOptions));
+            }
+        }
+        return extents;
+    }
+
+    private List<Extent> describeWithOptions(
+            SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals) {
         TableSnapshot table = context.getSnapshot();
         Key key = new Key(table.id(), columnIndex, options);
         TimeRange times = new TimeRange(options.getFirstTime(), options.getLastTime());
@@ -260,10 +308,13 @@ final class SeriesExtents {
                         intervals.intern(extent.getInterval()),
                         extent.getWarning(),
                         extent.hasCalendar() ? CALENDARS.intern(GridMessages.toGrid(extent.getCalendar())) : null,
-                        extent.getLastTime()),
+                        extent.getLastTime(),
+                        CountedRows.of(
+                                extent.getOmittedCount(), ImmutableLongArray.copyOf(extent.getCutPositionsList()))),
                 result.getRowCount(),
                 result.hasAnalysis() ? result.getAnalysis() : null,
                 table.version(),
-                ownerId);
+                ownerId,
+                null);
     }
 }

@@ -31,7 +31,7 @@ public final class Correlogram {
             return ofSeries(series.getValues(), order, maxLag);
         }
         checkArguments(series.getValues(), order.getDifferencingLag(), maxLag);
-        return buildLags(GapProducts.ofDifferences(series.markGaps(1), order, maxLag), 0);
+        return buildLags(GapProducts.ofDifferences(series.markBreaks(1), order, maxLag), 0);
     }
 
     /** As {@link #ofSeries(TimedSeries, Order, int)} for a series without gaps. */
@@ -50,7 +50,7 @@ public final class Correlogram {
         }
         checkArguments(series.getValues(), model.order().getConditioningRowCount(), maxLag);
         return buildLags(
-                GapProducts.ofResiduals(series.markGaps(Forecaster.getPeriod(model)), model, method, maxLag),
+                GapProducts.ofResiduals(series.markBreaks(Forecaster.getPeriod(model)), model, method, maxLag),
                 model.order().getCoefficientCount());
     }
 

@@ -8,6 +8,7 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.GapResiduals;
+import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
@@ -20,7 +21,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The task that sums the lagged products of a signal minus {@code center}, on a series whose missing readings are NaN.
+ * The task that sums the lagged products of a signal minus {@code center}, on a series whose missing readings are NaN. No pair spans a
+ * {@link GapFill#BREAK_VALUE}.
  *
  * @param residuals gives the signal; if null, the signal is the values after {@code differencing}
  */
@@ -58,10 +60,29 @@ public record GapProducts(
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         double[] values = Doubles.concat(input.history(), chunk.readValues(0, chunk.getRowCount()));
-        double[] signal =
-                residuals == null ? applyDifferences(values) : residuals.computeResiduals(values, input, Double.NaN);
+        double[] signal = residuals == null ? values : residuals.computeResiduals(values, input, Double.NaN);
+        int firstRow = input.history().length;
+        double[] sums = new double[3 * lagCount];
+        for (int start = 0, end = 0; end <= values.length; end++) {
+            if (end == values.length || values[end] == GapFill.BREAK_VALUE) {
+                if (end > Math.max(start, firstRow)) {
+                    addSegment(Arrays.copyOfRange(signal, start, end), Math.max(0, firstRow - start), sums);
+                }
+                start = end + 1;
+            }
+        }
+        return new TaskResult(sums, List.of(new double[0]));
+    }
+
+    /** Adds the pairs of {@code segment} whose later row is at least {@code firstRow} to {@code sums}. */
+    private void addSegment(double[] segment, int firstRow, double[] sums) {
+        double[] signal = applyDifferences(segment);
         Arrays.setAll(signal, row -> signal[row] - center);
-        return new TaskResult(CrossProducts.compute(signal, input.history().length, lagCount), List.of(new double[0]));
+        int segmentLagCount = Math.min(lagCount, signal.length);
+        double[] products = CrossProducts.compute(signal, firstRow, segmentLagCount);
+        for (int i = 0; i < products.length; i++) {
+            sums[i / segmentLagCount * lagCount + i % segmentLagCount] += products[i];
+        }
     }
 
     private double[] computeSums(ChunkedSeries series) {

@@ -25,6 +25,7 @@ import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
 import io.arimadb.model.optimizer.LikelihoodIteration.Result;
 import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.regression.CenteredRegressors;
 import io.arimadb.model.regression.ErrorSeries;
 import io.arimadb.model.regression.JointStart;
 import io.arimadb.model.regression.LeastSquares;
@@ -45,6 +46,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fits regressions with ARIMA errors (docs/regressors.md). Least squares gives a first series of errors, whose estimate starts a
@@ -63,20 +65,34 @@ import java.util.stream.DoubleStream;
  *       After a corrected summary, the points of the Hessian take only a gradient pass each.
  * </ol>
  *
+ * <p>Nearly dependent terms, such as {@link CenteredRegressors}, always take the third form.
+ *
  * <p>An instance serves the orders of one search on one series. Thread-safe.
  */
 final class RegressionEstimator {
-    /** What the orders with one differencing share. */
+    /**
+     * What the orders with one differencing share.
+     *
+     * @param allowsSummary false if the terms are so nearly dependent that each point must filter them
+     */
     private record Pilot(
             JointStart start,
+            @Nullable CenteredRegressors centering,
+            boolean allowsSummary,
             SummaryProfile summary,
             CorrectedSearch correctedSearch,
             MaximumSearch search,
             Estimator estimator) {
-        static Pilot create(JointStart start, FitOptions options) {
+        static Pilot create(JointStart start, RegressionSeries series, boolean isJoint, FitOptions options) {
+            boolean checksDependence = isJoint && options.version().isAtLeast(EstimatorVersion.THIRD);
+            CenteredRegressors centering = checksDependence
+                    ? CenteredRegressors.find(series, start.pilot()).orElse(null)
+                    : null;
             SummaryProfile summary = new SummaryProfile(start.pilot());
             return new Pilot(
                     start,
+                    centering,
+                    !checksDependence || (centering == null && start.pilot().allowsGradientPasses(series)),
                     summary,
                     new CorrectedSearch(summary, options),
                     new MaximumSearch(options, false),
@@ -110,18 +126,23 @@ final class RegressionEstimator {
         ModelSpec differencing = LeastSquares.removeArmaTerms(options.getSpec(order));
         boolean isJoint = termCount > 0 && series.spec().method() == RegressionSpec.Method.JOINT;
         Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>()).get(() -> {
-            LeastSquares leastSquares = LeastSquares.estimate(reference, differencing);
-            return Pilot.create(
-                    isJoint
-                            ? JointStart.find(reference, leastSquares, options.version())
-                            : new JointStart(0, leastSquares),
-                    options);
+            LeastSquares leastSquares = LeastSquares.estimate(
+                    reference, differencing, LeastSquares.findOmittedColumns(reference, differencing, options));
+            JointStart start = isJoint
+                    ? JointStart.find(reference, leastSquares, options.version())
+                    : new JointStart(0, leastSquares);
+            return Pilot.create(start, reference, isJoint, options);
         });
         if (isJoint) {
             double level = pilot.start.level();
             FittedModel model = pilot.start.restoreLevel(fitJointly(
                     series.withLevel(level), reference.withLevel(level), order, pilot, listener, isSequential));
-            return addLastErrors(model, series.getErrors(model));
+            return addLastErrors(
+                    model.withRegression(
+                            model.regression().omitTerms(pilot.start.pilot().omittedColumns()),
+                            model.lastValues(),
+                            model.lastResiduals()),
+                    series.getErrors(model));
         }
         ErrorSeries errors = series.getErrors(pilot.getCoefficients(), order);
         FittedModel model = isSequential
@@ -147,8 +168,13 @@ final class RegressionEstimator {
         LikelihoodEstimator.Summary summary = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
         boolean hasReferenceChunks = !isSequential && !(reference.rows() instanceof ReferenceSeries);
         FitListener searchListener = hasReferenceChunks ? listener : FitListener.NONE;
-        Optional<CorrectedSearch.End> corrected = pilot.correctedSearch.findMaximum(
-                createProblem(reference, reference, order, pilot), pilotErrors, summary.transform(), searchListener);
+        Optional<CorrectedSearch.End> corrected = !pilot.allowsSummary
+                ? Optional.empty()
+                : pilot.correctedSearch.findMaximum(
+                        createProblem(reference, reference, order, pilot),
+                        pilotErrors,
+                        summary.transform(),
+                        searchListener);
         boolean endsOnRows = options.version().isAtLeast(EstimatorVersion.THIRD);
         if (corrected.isPresent() && hasReferenceChunks && !endsOnRows) {
             CorrectedSearch.End end = corrected.get();
@@ -192,9 +218,7 @@ final class RegressionEstimator {
         }
         Maximum result = maximum.withEnd(end, iteration);
         FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, summary, result);
-        RegressionEstimate estimate = requireNonNull(profile.get())
-                .estimateRegression(model.coefficients(), factorCovariance(result, model), model.sums());
-        return model.withRegression(estimate, model.lastValues(), model.lastResiduals());
+        return requireNonNull(profile.get()).addRegression(model, factorCovariance(result, model));
     }
 
     /** Replaces the last values and residuals of {@code model} by those of {@code errors}. */
@@ -230,13 +254,16 @@ final class RegressionEstimator {
 
     private ProfileLikelihood.Problem createProblem(
             RegressionSeries series, RegressionSeries reference, Order order, Pilot pilot) {
-        boolean hasSummary = options.isSumOfSquares(series.rows().getFilledRowCount());
+        boolean hasSummary =
+                pilot.allowsSummary && options.isSumOfSquares(series.rows().getFilledRowCount());
         return new ProfileLikelihood.Problem(
                 series,
                 reference,
                 UndeterminedLags.chooseSpec(reference.rows(), order, options),
                 pilot.start.pilot(),
-                hasSummary ? pilot.summary : null);
+                hasSummary ? pilot.summary : null,
+                pilot.centering,
+                options.version());
     }
 
     private ProfileLikelihood createProfile(

@@ -1,6 +1,5 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.Residuals;
@@ -17,13 +16,6 @@ record ForecastState(double[] lastValues, double[] lastResiduals) {
                 residualCount == 0
                         ? new double[0]
                         : new Residuals(model, series).readValues(rowCount - residualCount, residualCount));
-    }
-
-    static void checkRowCount(FittedModel model, long rowCount) {
-        Arguments.checkRowCount(
-                "a forecast of order " + model.order(),
-                rowCount,
-                model.order().getConditioningRowCount() + model.order().getMaLag() + 1L);
     }
 
     /** Returns the expected values of the next {@code stepCount} rows. */

@@ -3,6 +3,7 @@ package io.arimadb.model.forecast;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.plan.TimedSeries;
@@ -46,7 +47,6 @@ public final class Forecaster {
         checkArguments(stepCount, level);
         long rowCount = series.getValues().getRowCount();
         if (!needsFilter(model, series, rowCount)) {
-            ForecastState.checkRowCount(model, rowCount);
             ForecastState state = ForecastState.read(model, series.getValues(), rowCount);
             return new PooledForecast(
                     forecast(model, state, stepCount, level),
@@ -66,7 +66,12 @@ public final class Forecaster {
         if (method == FitOptions.Method.CSS && !needsFilter(model, series, values.getRowCount())) {
             return new EndState(
                     null,
-                    TailResiduals.readWindow(model, series, values.getRowCount(), model.lastResiduals())
+                    TailResiduals.readWindow(
+                                    model,
+                                    series,
+                                    values.getRowCount(),
+                                    model.lastResiduals(),
+                                    model.version().isAtLeast(EstimatorVersion.THIRD))
                             .estimateVariance(MAX_STEP_COUNT));
         }
         return values.callWithMemory(
@@ -76,7 +81,11 @@ public final class Forecaster {
     private static EndState filterToEnd(FittedModel model, TimedSeries series) {
         int stepCount =
                 Math.max(MIN_STORED_STEP_COUNT, 2 * ModelEquation.of(model).getStateLength());
-        ForecastOrigin origin = RecentReadings.filterRows(model, series, rows -> RecentReadings.readEnd(rows, model));
+        ForecastOrigin origin = RecentReadings.filterRows(
+                model,
+                series,
+                rows -> RecentReadings.readEnd(rows, model),
+                model.version().isAtLeast(EstimatorVersion.THIRD));
         return new EndState(
                 origin.filter().getState(stepCount).trimVariances(getPeriod(model)),
                 origin.residuals().estimateVariance(MAX_STEP_COUNT));
@@ -87,7 +96,11 @@ public final class Forecaster {
      * conditional sum of squares has the same state.
      */
     public static boolean needsFilter(FittedModel model, TimedSeries series, long rowCount) {
-        return series.hasGaps() || !ModelEquation.of(model).forgetsStart(rowCount);
+        return series.hasGaps()
+                || rowCount
+                        <= model.order().getConditioningRowCount()
+                                + model.order().getMaLag()
+                || !ModelEquation.of(model).forgetsStart(rowCount);
     }
 
     /** Returns a bound on the heap that filtering up to a forecast origin takes. */

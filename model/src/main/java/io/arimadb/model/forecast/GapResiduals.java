@@ -5,6 +5,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
@@ -73,7 +74,12 @@ public record GapResiduals(
         SegmentFilter filter = createFilter(input, conditioningResidual);
         double[] residuals = new double[values.length];
         for (int row = 0; row < values.length; row++) {
-            residuals[row] = filter.consumeValue(values[row]);
+            if (values[row] == GapFill.BREAK_VALUE) {
+                filter.endSegment();
+                residuals[row] = Double.NaN;
+            } else {
+                residuals[row] = filter.consumeValue(values[row]);
+            }
         }
         return residuals;
     }

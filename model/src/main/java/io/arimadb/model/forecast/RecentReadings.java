@@ -119,15 +119,18 @@ record RecentReadings(double[] values, boolean startsSeries) {
 
     /** Returns a filter that is positioned after the rows that {@code reader} gives of {@code series}, and their last residuals. */
     static ForecastOrigin filterRows(
-            FittedModel model, TimedSeries series, Function<TimedSeries, RecentReadings> reader) {
+            FittedModel model,
+            TimedSeries series,
+            Function<TimedSeries, RecentReadings> reader,
+            boolean removesStuckResiduals) {
         RecentReadings rows = reader.apply(series);
         return rows.filterValues(
                 model,
                 series.getReadings().equals(series) ? rows.values : reader.apply(series.getReadings()).values,
-                series.hasRegressors());
+                removesStuckResiduals);
     }
 
-    private ForecastOrigin filterValues(FittedModel model, double[] readings, boolean hasRegressors) {
+    private ForecastOrigin filterValues(FittedModel model, double[] readings, boolean removesStuckResiduals) {
         ModelEquation equation = ModelEquation.of(model);
         boolean dependsOnStart = startsSeries || equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH;
         SegmentFilter filter = new SegmentFilter(equation, dependsOnStart, Double.NaN);
@@ -136,7 +139,7 @@ record RecentReadings(double[] values, boolean startsSeries) {
                 GapRule.of(model.order()),
                 findLastReadings(capacity + model.order().getConditioningRowCount()));
         int row = filter.skipRows(values, firstRow, findLastReadings(capacity));
-        ResidualWindow residuals = new ResidualWindow(model, readings, row, hasRegressors);
+        ResidualWindow residuals = new ResidualWindow(model, readings, row, removesStuckResiduals);
         long operationCount =
                 equation.computeDecay(values.length - row) < MAX_DECAY ? OPERATION_COUNT : GapResiduals.OPERATION_COUNT;
         for (; row < values.length; row++) {

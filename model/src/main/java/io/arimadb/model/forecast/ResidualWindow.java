@@ -77,8 +77,8 @@ final class ResidualWindow {
     /**
      * The first residual will be that of {@code readings[startRow]}. The earlier readings show whether the meter is stuck already.
      *
-     * @param removesStuckResiduals whether a stuck meter also loses the residuals of its first equal readings. False without regressors, where that
-     *     would change the bits of a complete series
+     * @param removesStuckResiduals whether a stuck meter also loses the residuals of its first equal readings. False for the variance that a fit
+     *     of estimator version 2 stores
      */
     ResidualWindow(FittedModel model, double[] readings, int startRow, boolean removesStuckResiduals) {
         this.removesStuckResiduals = removesStuckResiduals;

@@ -97,6 +97,11 @@ final class SegmentFilter {
         return consumePendingRows();
     }
 
+    /** Moves past a long gap of unknown length. A forecast is invalid until the next segment has its lag rows. */
+    void endSegment() {
+        missingCount += rule.maxShortLength() + 1;
+    }
+
     /** As {@link KalmanFilter#getLastVariance}, after a reading that is not a lag. */
     double getLastVariance() {
         return getFilter().getLastVariance();

@@ -35,6 +35,16 @@ final class TailResiduals {
 
     /** @param lastResiduals the last {@link Order#getMaLag} residuals before {@code endRowIndex} */
     static ResidualWindow readWindow(FittedModel model, TimedSeries series, long endRowIndex, double[] lastResiduals) {
+        return readWindow(model, series, endRowIndex, lastResiduals, true);
+    }
+
+    /** @param removesStuckResiduals see {@link ResidualWindow} */
+    static ResidualWindow readWindow(
+            FittedModel model,
+            TimedSeries series,
+            long endRowIndex,
+            double[] lastResiduals,
+            boolean removesStuckResiduals) {
         int count = (int) Math.min(getRowCount(model), endRowIndex);
         double[] values = readRows(series.getValues(), endRowIndex, count);
         double[] readings = series.getReadings().equals(series)
@@ -51,7 +61,7 @@ final class TailResiduals {
             subtractSlowModes(residuals, warmUpLength, expandSlowFactors(model, warmUpLength), lastResiduals);
         }
         ResidualWindow window =
-                new ResidualWindow(model, readings, conditioningCount + warmUpLength, series.hasRegressors());
+                new ResidualWindow(model, readings, conditioningCount + warmUpLength, removesStuckResiduals);
         for (int i = warmUpLength; i < residuals.length; i++) {
             window.addResidual(readings[conditioningCount + i], residuals[i]);
         }

@@ -27,6 +27,9 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, Seasons.NONE, 0, false);
     public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, Seasons.NONE, 0, false);
 
+    /** The one row of a break under {@link Kind#MARK_BREAKS}. No reading is infinite. */
+    public static final double BREAK_VALUE = Double.POSITIVE_INFINITY;
+
     private static final int MAX_FILLED_ROWS_PER_CHUNK = 1 << 22;
     private static final int MIN_BRIDGE_LIMIT = 16;
     private static final int MAX_BRIDGE_LIMIT = 4096;
@@ -46,6 +49,8 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
         BRIDGE,
         /** One NaN for each missing reading. A gap that is longer than any lag is shortened by whole periods. */
         MARK,
+        /** As {@link #MARK}, but a gap that is longer than any lag is a break, with one row. From estimator version 3. */
+        MARK_BREAKS,
         /** The rows of a {@link GapRule}, with a {@link RowMask}. */
         MASK,
         /**
@@ -71,6 +76,10 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
 
     public static GapFill createMarking(int period) {
         return new GapFill(Kind.MARK, new Seasons(List.of(period), false), 0, false);
+    }
+
+    public static GapFill createBreakMarking(int period) {
+        return new GapFill(Kind.MARK_BREAKS, new Seasons(List.of(period), false), 0, false);
     }
 
     /** Refuses a chunk that gets {@code filledCount} rows and ends at {@code lastTime}, if they are too many. */
@@ -105,15 +114,22 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
             case NONE -> 0;
             case INTERPOLATE -> missingCount;
             case BRIDGE -> Math.clamp((long) Math.sqrt((double) missingCount), MIN_BRIDGE_LIMIT, MAX_BRIDGE_LIMIT);
-            case MARK -> {
-                // A shortened gap must still be long under the order's GapRule.
-                int maxLength = Math.max(MAX_MARKED_LENGTH, (GapRule.MIN_SEASON_COUNT + 1) * period);
-                yield maxLength - Math.floorMod(maxLength - missingCount, period);
-            }
+            case MARK -> getMaxMarkedLength() - Math.floorMod(getMaxMarkedLength() - missingCount, period);
+            case MARK_BREAKS -> isBreak(missingCount) ? 1 : missingCount;
             case MASK -> getRule().getRowCount(missingCount);
             case DRAW -> DrawnLengths.getLength(this, missingCount);
         };
         return Math.min(missingCount, limit);
+    }
+
+    /** Returns whether a gap of {@code missingCount} readings gets the {@link #BREAK_VALUE}. */
+    boolean isBreak(long missingCount) {
+        return kind == Kind.MARK_BREAKS && missingCount >= getMaxMarkedLength();
+    }
+
+    /** A shortened gap must still be long under the order's {@link GapRule}. */
+    private int getMaxMarkedLength() {
+        return Math.max(MAX_MARKED_LENGTH, (GapRule.MIN_SEASON_COUNT + 1) * getPeriod());
     }
 
     /** Returns {@code readings}, which have distinct grid times, with a straight line or NaNs across each gap. */

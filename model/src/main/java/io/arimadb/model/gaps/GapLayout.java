@@ -23,7 +23,7 @@ public final class GapLayout {
     /** The number of filled rows before each gap, and then that of all. */
     private final int[] filledCounts;
 
-    /** The gaps that are long under a {@link GapFill.Kind#MASK}, by the index of the reading that ends them. */
+    /** The gaps that are long under a {@link GapFill.Kind#MASK}, or breaks, by the index of the reading that ends them. */
     private final BitSet longGapEnds = new BitSet();
 
     /** Receives a gap of {@code missingCount} grid times before the reading at {@code endIndex}. */
@@ -41,7 +41,7 @@ public final class GapLayout {
         ImmutableIntArray.Builder lengths = ImmutableIntArray.builder().add(0);
         visitGaps(keys, grid, previous, (endIndex, missingCount) -> {
             ends.add(endIndex);
-            if (fill.kind() == GapFill.Kind.MASK && fill.getRule().isLong(missingCount)) {
+            if (fill.kind() == GapFill.Kind.MASK ? fill.getRule().isLong(missingCount) : fill.isBreak(missingCount)) {
                 longGapEnds.set(endIndex);
             }
             lengths.add(Math.toIntExact(fill.getLength(missingCount)));
@@ -117,8 +117,9 @@ public final class GapLayout {
             double nextValue = values[index];
             int length = filledCounts[gap + 1] - filledCounts[gap];
             System.arraycopy(values, index, values, index + filledCounts[gap + 1], end - index);
-            if (fill.kind() == GapFill.Kind.MARK) {
-                Arrays.fill(values, index + filledCounts[gap], index + filledCounts[gap + 1], Double.NaN);
+            if (fill.kind() == GapFill.Kind.MARK || fill.kind() == GapFill.Kind.MARK_BREAKS) {
+                double marker = longGapEnds.get(index) ? GapFill.BREAK_VALUE : Double.NaN;
+                Arrays.fill(values, index + filledCounts[gap], index + filledCounts[gap + 1], marker);
             } else {
                 GapRule.drawLine(values, index + filledCounts[gap], length, level, nextValue);
             }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin the key of any grid time
  * @param requiresGrid whether rows without a regular interval are refused, unless they count as consecutive
  * @param version selects the rules that place the rows and their regressors on the grid. All nodes that read a series must apply the same ones
- * @param isModelInterval whether {@code interval} is not declared, but that of a merged series' model which is applied to the rows
+ * @param isModelInterval whether {@code interval} is not declared, but that of a merged series or of its model, which is applied to the rows
  */
 public record GridOptions(
         @Nullable ZoneId zone,
@@ -48,6 +48,10 @@ public record GridOptions(
 
     public ZoneId getZoneOrUtc() {
         return zone == null ? ZoneOffset.UTC : zone;
+    }
+
+    public GridOptions withModelInterval(TimeInterval value) {
+        return new GridOptions(zone, isZoneDeclared, value, origin, requiresGrid, version, true);
     }
 
     public GridOptions withoutRequiredGrid() {

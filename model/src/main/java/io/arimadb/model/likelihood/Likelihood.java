@@ -30,6 +30,14 @@ public interface Likelihood {
         return false;
     }
 
+    /**
+     * Returns the ratio of the numbers from which the latest evaluation has derived its values to the residuals, or 0 if it is not known. With
+     * differences or collinear regressors, it far exceeds the ratio that the differenced values show.
+     */
+    default double getValueCancellation() {
+        return 0;
+    }
+
     default LikelihoodSums evaluate(DD[] coefficients, Precision minPrecision) {
         return evaluateAll(List.<DD[]>of(coefficients), minPrecision).getFirst();
     }

@@ -359,5 +359,10 @@ public final class LikelihoodIteration {
         public boolean roundsValues() {
             return rows.roundsValues();
         }
+
+        @Override
+        public double getValueCancellation() {
+            return rows.getValueCancellation();
+        }
     }
 }

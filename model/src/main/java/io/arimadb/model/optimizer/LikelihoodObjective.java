@@ -147,7 +147,8 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         lastStep = step;
         LocalModel model = step.model();
         double length = step.getLength();
-        relativeError = estimateRelativeError(model);
+        relativeError = estimateRelativeError(model)
+                + createRoundingCheck().estimateValueError(model, likelihood.getValueCancellation());
         if (requireNonNull(accepted).isMeasured) {
             hessianPoint = model.getPoint();
             hessianRadius = computeHessianRadius(model);
@@ -327,7 +328,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
                 model,
                 transform.toPreciseCoefficients(model.getPoint()),
                 precision,
-                createRoundingCheck().computeCancellation(model),
+                Math.max(createRoundingCheck().computeCancellation(model), likelihood.getValueCancellation()),
                 isCentral);
         List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
                 .map(LikelihoodSums::computeGeneralizedGradient)

@@ -139,10 +139,19 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
 
     /** Returns the relative error of a sum of squares from rounding each value independently, which averages over the rows. */
     double estimateValueError(LocalModel model) {
-        double[] point = model.getPoint();
-        double cancellation = computeCancellation(
-                new double[point.length], model.getSumOfSquares().value());
-        return ROUNDING_ERROR * cancellation * transform.computeMaNoiseGain(point) / Math.sqrt((double) rowCount);
+        return estimateValueError(
+                model,
+                computeCancellation(
+                        new double[model.getPoint().length],
+                        model.getSumOfSquares().value()));
+    }
+
+    /** As above, for values that are {@code cancellation} times the residuals. */
+    double estimateValueError(LocalModel model, double cancellation) {
+        return ROUNDING_ERROR
+                * cancellation
+                * transform.computeMaNoiseGain(model.getPoint())
+                / Math.sqrt((double) rowCount);
     }
 
     /** The AR filters cancel the leading digits of values that dwarf the residuals, and the MA filters amplify the error. */

@@ -9,6 +9,7 @@ import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.series.ChunkBoundaries;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class MergedSeries {
     /** The positions between pooled series, which are a long gap for every order. */
     private static final long POOL_GAP_LENGTH = 1 << 24;
-
-    /** What that gap counts towards the size of a chunk, since the estimator fills it with about as many rows. */
-    private static final long POOL_GAP_ROW_COUNT = 512;
 
     private final IntFunction<Object> idGetter;
     private final List<Piece> pieces = new ArrayList<>();
@@ -40,6 +38,13 @@ public final class MergedSeries {
         public long getLastPosition() {
             return firstPosition + span.positionCount() - 1;
         }
+
+        /** Returns a bound on the rows of this series at the positions from {@code first} to {@code last}, of which it has at least one. */
+        public long computeRowBound(long first, long last) {
+            return span.countedRows()
+                    .computeRowBound(
+                            Math.max(first - firstPosition, 0), Math.min(last, getLastPosition()) - firstPosition);
+        }
     }
 
     /** @param spans in the order of their series' ids, which {@code idGetter} returns by index */
@@ -53,7 +58,11 @@ public final class MergedSeries {
             if (span.readingCount() > 0) {
                 pieces.add(new Piece(index, span, position, rowCount));
                 position += span.positionCount() + (isPooled ? POOL_GAP_LENGTH : 0);
-                rowCount = LongMath.saturatedAdd(rowCount, span.positionCount() + (isPooled ? POOL_GAP_ROW_COUNT : 0));
+                rowCount = LongMath.saturatedAdd(
+                        rowCount,
+                        span.positionCount()
+                                - span.countedRows().omittedCount()
+                                + (isPooled ? CountedRows.LONG_GAP_ROW_COUNT : 0));
             }
         }
     }
@@ -82,9 +91,11 @@ public final class MergedSeries {
             while (index + 1 < pieces.size() && pieces.get(index + 1).firstRow <= lastRow) {
                 index++;
             }
-            lastPositions[chunk] = pieces.get(index).firstPosition + lastRow - pieces.get(index).firstRow;
+            Piece piece = pieces.get(index);
+            lastPositions[chunk] = piece.firstPosition
+                    + piece.span.countedRows().findCutPosition(lastRow - piece.firstRow, piece.span.positionCount());
         }
-        return lastPositions;
+        return Arrays.stream(lastPositions).distinct().toArray();
     }
 
     public ChunkBoundaries findDefaultChunks() {

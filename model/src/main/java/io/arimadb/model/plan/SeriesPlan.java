@@ -42,7 +42,7 @@ public record SeriesPlan(
         EstimatorVersion version,
         @Nullable MergedRows merged) {
     /** Fewer equal spacings in succession are common among random gaps. */
-    private static final int MIN_SPACINGS_OF_INTERVAL_CHANGE = 5;
+    static final int MIN_SPACINGS_OF_INTERVAL_CHANGE = 5;
 
     /**
      * Infers the grid and applies the gap policy, or throws {@code INVALID_SERIES}.

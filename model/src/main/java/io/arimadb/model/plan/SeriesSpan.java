@@ -1,6 +1,7 @@
 package io.arimadb.model.plan;
 
 import com.google.common.math.LongMath;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
@@ -22,7 +23,11 @@ public record SeriesSpan(
         String interval,
         String warning,
         @Nullable TimeGrid calendar,
-        long lastKey) {
+        long lastKey,
+        CountedRows countedRows) {
+    /** That of a series without readings. */
+    public static final SeriesSpan EMPTY = new SeriesSpan(0, 0, 0, "", "", null, 0, CountedRows.ALL_POSITIONS);
+
     public static SeriesSpan of(PlannedReadings planned) {
         SeriesPlan plan = planned.plan();
         GridStatistics rows = plan.statistics();
@@ -36,6 +41,7 @@ public record SeriesSpan(
                 rows.readingCount() > 1 || plan.grid().kind() != TimeGrid.Kind.NONE
                         ? plan.grid().toCalendar()
                         : null,
-                rows.last().key());
+                rows.last().key(),
+                plan.version().isAtLeast(EstimatorVersion.THIRD) ? CountedRows.of(planned) : CountedRows.ALL_POSITIONS);
     }
 }

@@ -14,14 +14,14 @@ public interface TimedSeries {
     /** Returns the values with a NaN for each missing reading, as {@code GapFill.createMarking} defines them. */
     ChunkedSeries markGaps(int period);
 
+    /** As {@link #markGaps}, but a gap that is longer than any lag may be one row with {@code GapFill.BREAK_VALUE}. */
+    default ChunkedSeries markBreaks(int period) {
+        return markGaps(period);
+    }
+
     /** Returns what the meter has read at the same times, which differs from this series if that is the errors of a regression. */
     default TimedSeries getReadings() {
         return this;
-    }
-
-    /** Returns whether this series is {@link #getReadings} less the effect of regressors or Fourier terms. */
-    default boolean hasRegressors() {
-        return false;
     }
 
     default boolean hasGaps() {

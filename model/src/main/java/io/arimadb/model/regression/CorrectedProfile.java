@@ -81,7 +81,7 @@ public final class CorrectedProfile implements LikelihoodIteration.ReportingLike
                 .toList();
     }
 
-    /** As {@link ProfileLikelihood#estimateRegression}, with the products of the summary, for estimator version 2. Returns nothing after a failure. */
+    /** As {@link ProfileLikelihood#addRegression}, with the products of the summary, for estimator version 2. Returns nothing after a failure. */
     public Optional<RegressionEstimate> estimateRegression(
             double[] armaCoefficients, Optional<List<double[]>> finalDeviations, FitSums sums) {
         return Optional.ofNullable(latest)
@@ -92,7 +92,7 @@ public final class CorrectedProfile implements LikelihoodIteration.ReportingLike
                         addPilot(solution.changes),
                         ProfileLikelihood.computeStandardErrors(
                                 armaCoefficients,
-                                solution.point.matrix(),
+                                solution.point.matrix().computeInverseDiagonal(),
                                 solution.point.matrix().solveCoefficients(),
                                 finalDeviations,
                                 sums,
@@ -158,6 +158,7 @@ public final class CorrectedProfile implements LikelihoodIteration.ReportingLike
                 MathArrays.scale(
                         solution.sums.getResidualVariance(),
                         solution.point.matrix().computeInverseDiagonal()));
+        problem.pilot().omittedColumns().forEach(column -> variances[armaVariances.length + column] = 0);
         double[] coefficients = Doubles.concat(solution.point.armaCoefficients(), addPilot(solution.changes));
         return solution.distance <= MIN_STEP_DISTANCE
                 || IntStream.range(0, variances.length)

@@ -10,6 +10,7 @@ import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.hipparchus.util.MathArrays;
@@ -200,7 +201,7 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
         }
 
         /** Returns the products of the regressors and the pilot's errors, or nothing if the summary does not determine their solution. */
-        Optional<GramMatrix> findMatrix(double maxCancellation) {
+        Optional<GramMatrix> findMatrix(double maxCancellation, Set<Integer> omittedColumns) {
             int termCount = task.coefficients().length;
             double[] weights = createWeights(new double[termCount]);
             double[][] triangle = Arrays.copyOf(products, termCount + 1);
@@ -210,7 +211,7 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
             triangle[termCount][termCount] = IntStream.range(termCount, weights.length)
                     .mapToDouble(row -> weights[row] * multiplyRow(row, weights))
                     .sum();
-            return Optional.of(new GramMatrix(triangle, new double[termCount + 1]))
+            return Optional.of(new GramMatrix(triangle, new double[termCount + 1]).omitColumns(omittedColumns))
                     .filter(matrix ->
                             matrix.hasFullRank() && errorMagnitude <= maxCancellation * matrix.getSumOfSquares());
         }

@@ -2,6 +2,7 @@ package io.arimadb.model.regression;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -11,6 +12,9 @@ import java.util.stream.IntStream;
 final class GramMatrix {
     /** A regressor that keeps a smaller share of its energy beside the earlier ones depends on them. */
     private static final double MIN_INDEPENDENT_SHARE = 1e-10;
+
+    /** Replaces that share where further passes correct the solution. A filter and centering can lower the share of the unfiltered rows. */
+    private static final double MIN_REFINED_SHARE = 1e-14;
 
     /** A regressor that keeps a smaller share of its energy in the filter consists of rounding errors. */
     private static final double MIN_FILTERED_SHARE = 1e-24;
@@ -24,10 +28,18 @@ final class GramMatrix {
     /** The rows of the lower triangular factor. It ends with the first dependent regressor, if there is one. */
     private final double[][] factor;
 
+    /** The regressors whose coefficients stay 0. Their products are those of the identity. */
+    private final Set<Integer> omittedColumns;
+
     private int independentCount;
 
     /** @param products the lower triangle */
     GramMatrix(double[][] products, double[] rawSquares) {
+        this(products, rawSquares, Set.of(), MIN_INDEPENDENT_SHARE);
+    }
+
+    private GramMatrix(double[][] products, double[] rawSquares, Set<Integer> omittedColumns, double minShare) {
+        this.omittedColumns = omittedColumns;
         this.products = products;
         this.rawSquares = rawSquares;
         factor = new double[products.length][];
@@ -36,7 +48,7 @@ final class GramMatrix {
             double pivot = products[i][i]
                     - Arrays.stream(factor[i]).map(value -> value * value).sum();
             factor[i][i] = Math.sqrt(Math.max(0, pivot));
-            if (i == getRegressorCount() || isRemoved(i) || !(pivot > MIN_INDEPENDENT_SHARE * products[i][i])) {
+            if (i == getRegressorCount() || isRemoved(i) || !(pivot > minShare * products[i][i])) {
                 break;
             }
             independentCount++;
@@ -54,6 +66,45 @@ final class GramMatrix {
         return new GramMatrix(products, Arrays.copyOfRange(sums, sums.length - columnCount, sums.length));
     }
 
+    /** Returns the problem without the regressors at {@code columns}, which keep their indexes. */
+    GramMatrix omitColumns(Set<Integer> columns) {
+        if (columns.isEmpty()) {
+            return this;
+        }
+        double[][] kept = new double[products.length][];
+        for (int i = 0; i < kept.length; i++) {
+            kept[i] = new double[i + 1];
+            for (int j = 0; j <= i; j++) {
+                kept[i][j] = !columns.contains(i) && !columns.contains(j) ? products[i][j] : i == j ? 1 : 0;
+            }
+        }
+        return new GramMatrix(kept, rawSquares, columns, MIN_INDEPENDENT_SHARE);
+    }
+
+    /** Returns this matrix for a caller that corrects the solution by further passes. */
+    GramMatrix allowRefinement() {
+        return hasFullRank() ? this : new GramMatrix(products, rawSquares, omittedColumns, MIN_REFINED_SHARE);
+    }
+
+    /** Subtracts {@code centers} times the last regressor, which is the constant, from the others, and removes it. */
+    GramMatrix centerRegressors(double[] centers) {
+        int constant = centers.length;
+        double[] weights = Arrays.copyOf(centers, constant + 1);
+        double[][] centered = new double[constant + 1][];
+        for (int i = 0; i < centered.length; i++) {
+            int row = i < constant ? i : i + 1;
+            centered[i] = new double[i + 1];
+            for (int j = 0; j <= i; j++) {
+                int column = j < constant ? j : j + 1;
+                centered[i][j] = (products[row][column] - weights[i] * getProduct(constant, column))
+                        - weights[j] * (getProduct(row, constant) - weights[i] * products[constant][constant]);
+            }
+        }
+        double[] squares = Arrays.copyOf(rawSquares, constant + 1);
+        squares[constant] = rawSquares[constant + 1];
+        return new GramMatrix(centered, squares, omittedColumns, MIN_INDEPENDENT_SHARE);
+    }
+
     double getProduct(int first, int second) {
         return products[Math.max(first, second)][Math.min(first, second)];
     }
@@ -69,7 +120,9 @@ final class GramMatrix {
 
     /** Multiplies {@code rightSide} by the inverse of the regressors' products. */
     double[] solveSystem(double[] rightSide) {
-        return solveUpper(solveLower(rightSide, independentCount));
+        double[] solution = solveUpper(solveLower(rightSide, independentCount));
+        omittedColumns.forEach(column -> solution[column] = 0);
+        return solution;
     }
 
     /** Returns the sum of squares at {@link #solveCoefficients}. */
@@ -90,6 +143,42 @@ final class GramMatrix {
         return diagonal;
     }
 
+    /**
+     * Returns about how far rounding errors move the fitted values of {@link #solveCoefficients}, as the root of a sum of squares.
+     *
+     * @param source this matrix before {@link #centerRegressors}, whose products determine the rounding errors
+     */
+    double estimateSolutionError(GramMatrix source) {
+        double[] solution = solveCoefficients();
+        double[] inverseDiagonal = computeInverseDiagonal();
+        double squaredLength = 0;
+        double inflation = 0;
+        for (int i = 0; i < solution.length; i++) {
+            squaredLength += solution[i] * solution[i] * source.products[i][i];
+            inflation += inverseDiagonal[i] * source.products[i][i];
+        }
+        return Math.ulp(1.0) * Math.sqrt(squaredLength * inflation);
+    }
+
+    /** Returns how many standard errors a coefficient can move by the rounding of products with the unfiltered regressors. */
+    double estimateUnfilteredError() {
+        double[] inverseDiagonal = computeInverseDiagonal();
+        return Math.ulp(1.0)
+                * Math.sqrt(IntStream.range(0, independentCount)
+                        .filter(column -> !omittedColumns.contains(column))
+                        .mapToDouble(column -> rawSquares[column] * inverseDiagonal[column])
+                        .sum());
+    }
+
+    /** Returns the ratio of the unfiltered response and of the regressors times {@code coefficients} to the one-step errors, as roots of sums of squares. */
+    double computeCancellation(double[] coefficients) {
+        double sum = rawSquares[coefficients.length];
+        for (int i = 0; i < coefficients.length; i++) {
+            sum += coefficients[i] * coefficients[i] * rawSquares[i];
+        }
+        return Math.sqrt(sum / getSumOfSquares());
+    }
+
     /** Returns the first regressor that depends on earlier ones, followed by those. It is alone if the filter leaves nothing of it. */
     List<Integer> findDependency() {
         int dependent = independentCount;
@@ -105,7 +194,8 @@ final class GramMatrix {
     }
 
     private boolean isRemoved(int column) {
-        return !(products[column][column] > MIN_FILTERED_SHARE * rawSquares[column]);
+        return !omittedColumns.contains(column)
+                && !(products[column][column] > MIN_FILTERED_SHARE * rawSquares[column]);
     }
 
     /** Solves the system of the first {@code count} rows of the factor. The result has one more element, which is 0. */

@@ -31,8 +31,8 @@ public record JointStart(double level, LeastSquares pilot) {
         LeastSquares best = leastSquares;
         while (best.model().order().factors().getFirst().d() < MAX_DIFFERENCE_COUNT
                 && isNearlyIntegrated(series, best, version)) {
-            Optional<LeastSquares> differenced =
-                    LeastSquares.findEstimate(series, addDifference(best.model().order()));
+            Optional<LeastSquares> differenced = LeastSquares.findEstimate(
+                    series, addDifference(best.model().order()), leastSquares.omittedColumns());
             if (differenced.isEmpty()) {
                 break;
             }
@@ -52,7 +52,8 @@ public record JointStart(double level, LeastSquares pilot) {
                 new LeastSquares(
                         model,
                         best.coefficients(),
-                        isDifferenced || level == 0 ? mean : new double[] {mean[0] - level}));
+                        isDifferenced || level == 0 ? mean : new double[] {mean[0] - level},
+                        leastSquares.omittedColumns()));
     }
 
     /** Converts {@code model}, which was fitted to the response less the level, to a model of the response. */

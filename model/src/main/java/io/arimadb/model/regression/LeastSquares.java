@@ -5,13 +5,17 @@ import com.google.common.hash.HashCode;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.hipparchus.util.MathArrays;
 
 /**
@@ -19,8 +23,12 @@ import org.hipparchus.util.MathArrays;
  *
  * @param model from {@link #removeArmaTerms}
  * @param mean has an element if {@code model} has a mean
+ * @param omittedColumns the regressors whose coefficients stay 0
  */
-public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean) {
+public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean, Set<Integer> omittedColumns) {
+    /** In standard errors. A coefficient of a hundredth of its standard error then has six digits. */
+    private static final double MAX_UNFILTERED_ERROR = 1e-8;
+
     /** Names the products of one round, which later searches of the same rows share. */
     private record CacheKey(HashCode digest, ModelSpec model, List<Double> mean, int termCount)
             implements StatisticKey {
@@ -38,9 +46,9 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
     }
 
     /** Throws {@code INVALID_SERIES} with the names of the regressors that the rows do not determine. */
-    public static LeastSquares estimate(RegressionSeries series, ModelSpec model) {
+    public static LeastSquares estimate(RegressionSeries series, ModelSpec model, Set<Integer> omittedColumns) {
         checkFourierTerms(series.spec().fourier(), model.order());
-        LeastSquares zero = createZero(series, model);
+        LeastSquares zero = createZero(series, model, omittedColumns);
         if (zero.coefficients.length == 0) {
             return zero;
         }
@@ -48,22 +56,55 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
         return zero.refine(series).refine(series);
     }
 
+    /** Returns the regressor columns that {@code options} omit: the last of each dependency among the terms and the mean of {@code model}. */
+    public static Set<Integer> findOmittedColumns(RegressionSeries series, ModelSpec model, FitOptions options) {
+        int columnCount = series.design().getColumnCount();
+        if (!options.omitsDependentRegressors() || columnCount == 0) {
+            return Set.of();
+        }
+        GramMatrix matrix = createZero(series, model, Set.of()).computeMatrix(series);
+        Set<Integer> columns = new HashSet<>();
+        for (GramMatrix rest = matrix; !rest.hasFullRank(); rest = matrix.omitColumns(Set.copyOf(columns))) {
+            Optional<Integer> last = rest.findDependency().stream()
+                    .filter(column -> column < columnCount)
+                    .max(Comparator.naturalOrder());
+            if (last.isEmpty() || !columns.add(last.get())) {
+                break;
+            }
+        }
+        return Set.copyOf(columns);
+    }
+
     /** Returns whether the rows determine the coefficients of the regressors beside the differences and the mean of {@code model}. */
-    public static boolean canEstimate(RegressionSeries series, ModelSpec model) {
-        return series.design().countTerms() == 0 || findEstimate(series, model).isPresent();
+    public static boolean canEstimate(RegressionSeries series, ModelSpec model, Set<Integer> omittedColumns) {
+        return series.design().countTerms() == 0
+                || findEstimate(series, model, omittedColumns).isPresent();
     }
 
     /** As {@link #estimate} in one round, for a start. Returns nothing if the rows do not determine the coefficients. */
-    static Optional<LeastSquares> findEstimate(RegressionSeries series, ModelSpec model) {
-        LeastSquares zero = createZero(series, model);
-        return Optional.of(zero.computeMatrix(series))
+    static Optional<LeastSquares> findEstimate(RegressionSeries series, ModelSpec model, Set<Integer> omittedColumns) {
+        LeastSquares zero = createZero(series, model, omittedColumns);
+        return Optional.of(zero.computeMatrix(series).omitColumns(omittedColumns))
                 .filter(GramMatrix::hasFullRank)
                 .map(zero::addSolution);
     }
 
-    private static LeastSquares createZero(RegressionSeries series, ModelSpec model) {
+    /** Returns whether sums over the unfiltered regressors of {@code series}, as in a gradient pass, determine their coefficients. */
+    public boolean allowsGradientPasses(RegressionSeries series) {
+        return computeFirstMatrix(series).estimateUnfilteredError() <= MAX_UNFILTERED_ERROR;
+    }
+
+    /** Returns the products of the first round on {@code series}, which are usually cached. */
+    GramMatrix computeFirstMatrix(RegressionSeries series) {
+        return createZero(series, model, omittedColumns).computeMatrix(series).omitColumns(omittedColumns);
+    }
+
+    private static LeastSquares createZero(RegressionSeries series, ModelSpec model, Set<Integer> omittedColumns) {
         return new LeastSquares(
-                model, new double[series.design().countTerms()], new double[model.getCoefficientCount()]);
+                model,
+                new double[series.design().countTerms()],
+                new double[model.getCoefficientCount()],
+                omittedColumns);
     }
 
     /** Returns the products of the differenced regressors, the constant if there is a mean, and the errors. */
@@ -78,7 +119,7 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
     }
 
     private LeastSquares refine(RegressionSeries series) {
-        GramMatrix matrix = computeMatrix(series);
+        GramMatrix matrix = computeMatrix(series).omitColumns(omittedColumns);
         if (!matrix.hasFullRank()) {
             throw new ArimadbException(
                     ErrorCode.INVALID_SERIES, describeDependency(matrix.findDependency(), series.spec(), model));
@@ -91,7 +132,8 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
         return new LeastSquares(
                 model,
                 MathArrays.ebeAdd(coefficients, Arrays.copyOf(step, coefficients.length)),
-                MathArrays.ebeAdd(mean, Arrays.copyOfRange(step, coefficients.length, step.length)));
+                MathArrays.ebeAdd(mean, Arrays.copyOfRange(step, coefficients.length, step.length)),
+                omittedColumns);
     }
 
     private static void checkFourierTerms(FourierTerms fourier, Order order) {

@@ -3,9 +3,12 @@ package io.arimadb.model.regression;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitSums;
+import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.RegressionEstimate;
 import io.arimadb.model.forecast.ColumnFilter;
@@ -54,6 +57,9 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     /** {@link ProfileDifferences} give the slopes of the regressors' coefficients within this distance of their ARIMA coefficients. */
     private static final double SLOPE_RADIUS = 1e-4;
 
+    /** In standard errors. A solution whose rounding errors may be larger is corrected by another pass. */
+    private static final double MAX_SOLUTION_ERROR = 1e-9;
+
     /** What gives an evaluation. */
     public enum Source {
         /** The summary alone. Where it is not accurate, as {@link #CHUNKS}. */
@@ -69,13 +75,16 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
      *
      * @param reference the same rows in their reference chunks
      * @param summary null unless the likelihood is a conditional sum of squares
+     * @param centering null unless the mean of a candidate is that of the centered regressors, which excludes a summary and gradient passes
      */
     public record Problem(
             RegressionSeries series,
             RegressionSeries reference,
             LikelihoodSpec spec,
             LeastSquares pilot,
-            @Nullable SummaryProfile summary) {}
+            @Nullable SummaryProfile summary,
+            @Nullable CenteredRegressors centering,
+            EstimatorVersion version) {}
 
     /** The best coefficients of the regressors at some ARIMA coefficients. */
     private record Solution(double[] armaCoefficients, GramMatrix matrix, double[] coefficients) {}
@@ -95,6 +104,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
 
     private @Nullable CheckedSolution checked;
     private @Nullable ProfileDifferences differences;
+    private double valueCancellation;
 
     /** @param evaluatorFactory creates the likelihood of a series of errors, which reports its own passes to {@code listener} */
     public ProfileLikelihood(
@@ -150,6 +160,11 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     }
 
     @Override
+    public double getValueCancellation() {
+        return valueCancellation;
+    }
+
+    @Override
     public List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
         return candidates.stream()
                 .map(candidate -> findSummaryPoint(DoubleDoubles.getHighParts(candidate))
@@ -160,24 +175,57 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     }
 
     /**
-     * Returns the regressors' coefficients at a maximum, with the standard errors of the joint Hessian. Their variance is that of
+     * Returns {@code model}, which is at a maximum, with the regressors' coefficients and the standard errors of the joint Hessian. Their variance is that of
      * generalized least squares, plus what the ARIMA coefficients' variance causes.
      *
      * @param deviations from {@link StandardErrors#factorCovariance} of the ARIMA coefficients
      */
-    public RegressionEstimate estimateRegression(
-            double[] armaCoefficients, Optional<List<double[]>> deviations, FitSums sums) {
+    public FittedModel addRegression(FittedModel model, Optional<List<double[]>> deviations) {
+        double[] armaCoefficients = model.coefficients();
         Solution solution =
                 findSolution(armaCoefficients).orElseThrow(() -> SeriesChecks.createConvergenceFailure(order));
-        return new RegressionEstimate(
-                solution.coefficients,
-                computeStandardErrors(
-                        armaCoefficients,
-                        solution.matrix,
-                        solution.coefficients,
-                        deviations,
-                        sums,
-                        moved -> findNearCoefficients(armaCoefficients, moved)));
+        double[] estimates = listEstimates(solution);
+        double[] variances = solution.matrix.computeInverseDiagonal();
+        CenteredRegressors centering = problem.centering;
+        double[] errors = computeStandardErrors(
+                armaCoefficients,
+                centering == null
+                        ? variances
+                        : appendValue(variances, centering.computeOffsetVariance(solution.matrix)),
+                estimates,
+                deviations,
+                model.sums(),
+                moved -> findNearCoefficients(armaCoefficients, moved));
+        int termCount = solution.coefficients.length;
+        FittedModel uncentered = centering == null
+                ? model
+                : model.withCoefficients(
+                        replaceMean(armaCoefficients, estimates[termCount]),
+                        replaceMean(model.standardErrors(), errors[termCount]));
+        return uncentered.withRegression(
+                new RegressionEstimate(solution.coefficients, Arrays.copyOf(errors, termCount)),
+                model.lastValues(),
+                model.lastResiduals());
+    }
+
+    /** Returns the regressors' coefficients, and then the model's mean if it depends on them. */
+    private double[] listEstimates(Solution solution) {
+        return problem.centering == null
+                ? solution.coefficients
+                : appendValue(solution.coefficients, computeMean(solution.armaCoefficients, solution.coefficients));
+    }
+
+    private double computeMean(double[] armaCoefficients, double[] coefficients) {
+        return armaCoefficients[order.getCoefficientCount()]
+                + requireNonNull(problem.centering).computeMeanOffset(coefficients);
+    }
+
+    private double[] replaceMean(double[] armaValues, double value) {
+        return appendValue(Arrays.copyOf(armaValues, order.getCoefficientCount()), value);
+    }
+
+    private static double[] appendValue(double[] values, double value) {
+        return Doubles.concat(values, new double[] {value});
     }
 
     /**
@@ -218,6 +266,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
             return Double.NaN;
         }
         return IntStream.range(0, after.get().length)
+                .filter(i -> before.get()[i] != after.get()[i])
                 .mapToDouble(i -> Math.abs(before.get()[i] / after.get()[i] - 1) / MAX_RELATIVE_ERROR)
                 .reduce(0, Math::max);
     }
@@ -279,13 +328,13 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
                         .computeSums(armaCoefficients, coefficients, options, listener));
     }
 
-    /** Returns the regressors' coefficients, without a pass if the summary is exact. */
+    /** Returns those of {@link #listEstimates}, without a pass if the summary is exact. */
     private Optional<double[]> findCoefficients(double[] armaCoefficients) {
         return findSummaryPoint(armaCoefficients)
                 .map(point -> createSolution(
                         armaCoefficients, point.matrix(), point.matrix().solveCoefficients()))
                 .or(() -> findSolution(armaCoefficients))
-                .map(Solution::coefficients);
+                .map(this::listEstimates);
     }
 
     private Optional<Solution> findSolution(double[] armaCoefficients) {
@@ -302,14 +351,13 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     /** {@code solver} gives the regressors' coefficients at other ARIMA coefficients, with the same origin as {@code solution}. */
     static double[] computeStandardErrors(
             double[] armaCoefficients,
-            GramMatrix matrix,
+            double[] inverseDiagonal,
             double[] solution,
             Optional<List<double[]>> deviations,
             FitSums sums,
             Function<double[], Optional<double[]>> solver) {
         double[] variances = MathArrays.scale(
-                deviations.isPresent() ? sums.sumOfSquares() / sums.observationCount() : Double.NaN,
-                matrix.computeInverseDiagonal());
+                deviations.isPresent() ? sums.sumOfSquares() / sums.observationCount() : Double.NaN, inverseDiagonal);
         for (double[] deviation : deviations.orElse(List.of())) {
             Optional<double[]> moved =
                     solver.apply(MathArrays.ebeAdd(armaCoefficients, MathArrays.scale(DIFFERENCE_STEP, deviation)));
@@ -362,8 +410,14 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
         }
         RegressionErrors errors =
                 series.createErrors(solution == null ? problem.pilot.coefficients() : solution.coefficients, order);
+        DD[] uncentered = candidate.clone();
+        if (solution != null && problem.centering != null) {
+            int meanIndex = order.getCoefficientCount();
+            uncentered[meanIndex] =
+                    candidate[meanIndex].add(problem.centering.computeMeanOffset(solution.coefficients));
+        }
         LikelihoodSums sums =
-                evaluatorFactory.apply(new ErrorSeries(series, errors, true)).evaluate(candidate, minPrecision);
+                evaluatorFactory.apply(new ErrorSeries(series, errors, true)).evaluate(uncentered, minPrecision);
         if (solution != null && hasSumOfSquares(solution.matrix, sums.sse().hi())) {
             solutions.add(solution);
             return sums;
@@ -397,8 +451,9 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
         return rounded;
     }
 
-    private static boolean hasSumOfSquares(GramMatrix matrix, double sumOfSquares) {
-        return Math.abs(matrix.getSumOfSquares() / sumOfSquares - 1) <= MAX_RELATIVE_MISMATCH;
+    private boolean hasSumOfSquares(GramMatrix matrix, double sumOfSquares) {
+        return Math.abs(matrix.getSumOfSquares() / sumOfSquares - 1)
+                <= MAX_RELATIVE_MISMATCH + Math.ulp(1.0) * valueCancellation;
     }
 
     private Optional<Solution> solveOnRows(double[] armaCoefficients) {
@@ -406,13 +461,39 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     }
 
     private Optional<Solution> solveOnRows(double[] armaCoefficients, double[] filterCoefficients) {
+        boolean allowsRefinement = problem.version.isAtLeast(EstimatorVersion.THIRD);
+        CenteredRegressors centering = problem.centering;
+        double[] coefficients = problem.pilot.coefficients();
+        for (double maxError = Double.POSITIVE_INFINITY; ; ) {
+            GramMatrix products = computeProducts(filterCoefficients, coefficients);
+            GramMatrix matrix = centering == null ? products : products.centerRegressors(centering.centers());
+            matrix = allowsRefinement ? matrix.allowRefinement() : matrix;
+            listener.onPass(matrix.hasFullRank() ? matrix.getSumOfSquares() : Double.NaN, 0);
+            if (!matrix.hasFullRank()) {
+                return Optional.empty();
+            }
+            coefficients = MathArrays.ebeAdd(coefficients, matrix.solveCoefficients());
+            double error = allowsRefinement ? matrix.estimateSolutionError(products) : 0;
+            double deviation =
+                    Math.sqrt(matrix.getSumOfSquares() / problem.series.rows().getRowCount());
+            if (!(error > MAX_SOLUTION_ERROR * deviation && error < maxError)) {
+                valueCancellation = allowsRefinement && deviation > 0 ? matrix.computeCancellation(coefficients) : 0;
+                return Optional.of(new Solution(armaCoefficients, matrix, coefficients));
+            }
+            maxError = error / 2;
+        }
+    }
+
+    /** The last column has the errors at the regressors' {@code coefficients}. With a centering, the constant precedes it. */
+    private GramMatrix computeProducts(double[] armaCoefficients, double[] coefficients) {
+        boolean hasConstant = problem.centering != null;
+        double[] uncentered = hasConstant
+                ? replaceMean(armaCoefficients, computeMean(armaCoefficients, coefficients))
+                : armaCoefficients;
         GramMatrix matrix = source == Source.SEQUENTIAL
-                ? passes.filterAllRows(filterCoefficients, problem.pilot.coefficients(), false)
-                : passes.computeMatrix(filterCoefficients, problem.pilot.coefficients(), false);
-        listener.onPass(matrix.hasFullRank() ? matrix.getSumOfSquares() : Double.NaN, 0);
-        return matrix.hasFullRank()
-                ? Optional.of(createSolution(armaCoefficients, matrix, matrix.solveCoefficients()))
-                : Optional.empty();
+                ? passes.filterAllRows(uncentered, coefficients, hasConstant)
+                : passes.computeMatrix(uncentered, coefficients, hasConstant);
+        return matrix.omitColumns(problem.pilot.omittedColumns());
     }
 
     private Solution createSolution(double[] armaCoefficients, GramMatrix matrix, double[] changes) {

@@ -148,7 +148,7 @@ public final class SummaryProfile {
                 .computeIfAbsent(lagCount, _ -> new Memo<>())
                 .get(() -> CrossSummary.of(reference, pilot, lagCount));
         CrossSummary.Form form = summary.new Form(order, armaCoefficients, responseLength);
-        return form.findMatrix(maxCancellation)
+        return form.findMatrix(maxCancellation, pilot.omittedColumns())
                 .map(matrix -> new Point(order, armaCoefficients, form, matrix, responseLength, lagCount));
     }
 }

@@ -17,21 +17,16 @@ import org.jspecify.annotations.Nullable;
 public record TimedErrors(
         TimedSeries source,
         Function<ChunkedSeries, ErrorSeries> converter,
-        @Nullable TimedSeries readings,
-        boolean hasRegressors)
-        implements TimedSeries {
+        @Nullable TimedSeries readings) implements TimedSeries {
     /** Returns the series that the ARIMA part of {@code model} describes. {@code regression} has the rows of {@code source}. */
     public static TimedErrors of(TimedSeries source, RegressionSeries regression, FittedModel model) {
         return new TimedErrors(
-                source,
-                rows -> regression.withRows(rows).getErrors(model),
-                ofReadings(source, regression),
-                regression.design().countTerms() > 0);
+                source, rows -> regression.withRows(rows).getErrors(model), ofReadings(source, regression));
     }
 
     /** Returns these errors as estimator version 2 sees them, which finds a stuck meter by equal errors. */
     public TimedErrors withoutReadings() {
-        return new TimedErrors(source, converter, null, false);
+        return new TimedErrors(source, converter, null);
     }
 
     /** Returns the readings of {@code source}, without its other columns. */
@@ -49,8 +44,7 @@ public record TimedErrors(
                         false),
                 new double[0],
                 null);
-        return new TimedErrors(
-                source, rows -> new ErrorSeries(regression.withRows(rows), readings, false), null, false);
+        return new TimedErrors(source, rows -> new ErrorSeries(regression.withRows(rows), readings, false), null);
     }
 
     @Override

@@ -46,4 +46,10 @@ public record FittedRows(
                 plan.warning(),
                 range == null ? 0 : range.seriesCount());
     }
+
+    FittedRows addWarning(String text) {
+        String combined = warning.isEmpty() ? text : text + "; " + warning;
+        return new FittedRows(
+                grid, schedule, interval, onGap, lastKey, readingCount, gapCount, combined, mergedSeriesCount);
+    }
 }

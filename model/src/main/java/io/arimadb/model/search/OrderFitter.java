@@ -20,6 +20,7 @@ import io.arimadb.model.regression.TimedErrors;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Turns an order of a search into its complete result. An instance serves one search on one series. Thread-safe. */
 public final class OrderFitter {
@@ -60,11 +61,12 @@ public final class OrderFitter {
                                     : estimator.fitRegression(regression, order, listener))
                     .withVersion(options.version());
             ChunkedSeries modeledRows = regression == null ? rows : regression.getErrors(model);
+            FittedRows fittedRows = FittedRows.of(plan, ScheduleCache.inferSchedule(readings));
             return new FitResult(
                     model,
                     RankScores.compute(
                             model, commonRows.computeSumsOfSquares(model, modeledRows, plan.getDrawnRowCount())),
-                    FittedRows.of(plan, ScheduleCache.inferSchedule(readings)),
+                    regression == null ? fittedRows : warnOfOmittedTerms(fittedRows, regression, model),
                     null,
                     null,
                     rows.getChunkCount(),
@@ -78,6 +80,17 @@ public final class OrderFitter {
                                 result.getForecastModel(),
                                 regression == null ? readings : getErrors(readings, regression, result.model()),
                                 options.method()))));
+    }
+
+    private static FittedRows warnOfOmittedTerms(FittedRows rows, RegressionSeries regression, FittedModel model) {
+        String names = model.regression()
+                .streamOmittedTerms()
+                .mapToObj(index -> "\"" + regression.spec().listTermNames().get(index) + "\"")
+                .collect(Collectors.joining(", "));
+        return names.isEmpty()
+                ? rows
+                : rows.addWarning(
+                        "the fitted rows do not determine the effect of %s, so the model omits it".formatted(names));
     }
 
     private TimedErrors getErrors(TimedSeries readings, RegressionSeries regression, FittedModel model) {

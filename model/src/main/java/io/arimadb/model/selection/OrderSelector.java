@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -81,6 +82,9 @@ public final class OrderSelector {
     /** Null unless the orders are checked against the search's regressors. */
     private final @Nullable RegressionSeries checkedRegression;
 
+    /** The regressors that no order can estimate. */
+    private final Set<Integer> omittedColumns;
+
     private final Map<ModelSpec, Boolean> isEstimableByModel = new HashMap<>();
 
     /** The rows that the estimator sees under {@code plan}, and their regression if the search has one. */
@@ -109,6 +113,12 @@ public final class OrderSelector {
         ChunkedSeries rows = ReferenceSeries.of(input.rows);
         RegressionSeries regression = input.regression == null ? null : input.regression.withRows(rows);
         checkedRegression = isThirdVersion() ? regression : null;
+        if (regression != null) {
+            checkRegression(regression);
+        }
+        omittedColumns = regression == null
+                ? Set.of()
+                : LeastSquares.findOmittedColumns(regression, options.getSpec(PLAIN_ORDER), options);
         series =
                 new ScreenedSeries(regression == null ? rows : computeErrors(regression, fillOrder), options.version());
         calendarPeriods = Periods.listCalendarPeriods(
@@ -177,16 +187,20 @@ public final class OrderSelector {
                 : new Choice(periods, List.of(), false);
     }
 
-    /** Returns the errors of least squares on the undifferenced rows, so that all differencings are compared on one series. */
-    private ChunkedSeries computeErrors(RegressionSeries regression, Order fillOrder) {
+    private static void checkRegression(RegressionSeries regression) {
         Arguments.checkRowCount(
                 "a regression",
                 regression.rows().getRowCount() - regression.rows().getFilledRowCount(),
                 regression.spec().listTermNames().size() + 2L);
         regression.checkReadings(Long.MAX_VALUE);
+    }
+
+    /** Returns the errors of least squares on the undifferenced rows, so that all differencings are compared on one series. */
+    private ChunkedSeries computeErrors(RegressionSeries regression, Order fillOrder) {
         // Regressors that add up to a constant need include_mean => false.
         ModelSpec model = canEstimate(PLAIN_ORDER, true) ? ModelSpec.ofMean(PLAIN_ORDER) : options.getSpec(PLAIN_ORDER);
-        return regression.getErrors(LeastSquares.estimate(regression, model).coefficients(), fillOrder);
+        return regression.getErrors(
+                LeastSquares.estimate(regression, model, omittedColumns).coefficients(), fillOrder);
     }
 
     /** Returns whether the regressors stay independent after the differences of {@code order}. Takes a pass for each differencing. */
@@ -198,7 +212,8 @@ public final class OrderSelector {
                 LeastSquares.removeArmaTerms(hasMean ? ModelSpec.ofMean(differences) : ModelSpec.of(differences));
         RegressionSeries regression = checkedRegression;
         return regression == null
-                || isEstimableByModel.computeIfAbsent(model, _ -> LeastSquares.canEstimate(regression, model));
+                || isEstimableByModel.computeIfAbsent(
+                        model, _ -> LeastSquares.canEstimate(regression, model, omittedColumns));
     }
 
     /** Prefers the periods of the calendar. Only a series that shows none of them gets those of its autocorrelations. */

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -182,20 +183,39 @@ class RecentVarianceTest {
                 FittedModel model = fitSequential(values, order);
                 double[] gappedValues = values.clone();
                 Arrays.setAll(gappedValues, row -> row % 100 == 99 ? Double.NaN : values[row]);
+                // Without stuck readings, (1,1,1) has factors of 0.3 where the daily cycle returns to its origin.
+                double healthyFactor = computeMinWidthFactor(model, generateFeeder(1));
 
                 for (double[] readings : List.of(values, gappedValues)) {
-                    RecentVariance variance = Forecaster.computeEndState(model, toTimedSeries(readings, 1), Method.CSS)
-                            .recentVariance();
-
-                    assertThat(IntStream.rangeClosed(1, 48)
-                                    .mapToDouble(step -> variance.getWidthFactor(step, 1.96))
-                                    .min()
-                                    .orElseThrow())
+                    assertThat(computeMinWidthFactor(model, readings))
                             .as("%d stuck readings and %d later ones", stuckCount, laterCount)
-                            .isGreaterThan(0.4);
+                            .isGreaterThan(healthyFactor > 0.4 ? 0.4 : 0.75 * healthyFactor);
                 }
             }
         }
+    }
+
+    @Test
+    void onlyAFitOfVersionThreeStoresAVarianceWithoutTheFirstStuckReadings() {
+        double[] values = simulateAr1(3000, 1);
+        FittedModel model = fitSequential(values, "(1,0,0)");
+        Arrays.fill(values, 2700, values.length, 50);
+
+        assertThat(computeMinWidthFactor(model, values)).isEqualTo(1);
+        assertThat(Forecaster.computeEndState(
+                                model.withVersion(EstimatorVersion.SECOND), toTimedSeries(values, 1), Method.CSS)
+                        .recentVariance()
+                        .getWidthFactor(1, 1.96))
+                .isGreaterThan(2);
+    }
+
+    private static double computeMinWidthFactor(FittedModel model, double[] readings) {
+        RecentVariance variance = Forecaster.computeEndState(model, toTimedSeries(readings, 1), Method.CSS)
+                .recentVariance();
+        return IntStream.rangeClosed(1, 48)
+                .mapToDouble(step -> variance.getWidthFactor(step, 1.96))
+                .min()
+                .orElseThrow();
     }
 
     @ParameterizedTest

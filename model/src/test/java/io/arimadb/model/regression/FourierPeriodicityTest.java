@@ -16,6 +16,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,12 +79,13 @@ class FourierPeriodicityTest {
         RegressionSeries series = RegressionCase.simulate(RegressionCase.simulateErrors(order, ROW_COUNT), fourier)
                 .withOptions(Transform.NONE, tableName, RegressionSpec.Method.JOINT)
                 .createSeries(order, 3);
-        LeastSquares solution = LeastSquares.estimate(series, FitOptions.DEFAULT.getSpec(order));
+        LeastSquares solution = LeastSquares.estimate(series, FitOptions.DEFAULT.getSpec(order), Set.of());
         // Away from the solution, the errors are correlated with the terms.
         LeastSquares pilot = new LeastSquares(
                 solution.model(),
                 Arrays.stream(solution.coefficients()).map(value -> value + 1).toArray(),
-                solution.mean());
+                solution.mean(),
+                Set.of());
 
         CrossSummary expected = CrossSummary.of(series, pilot, 1024);
         CrossSummary actual = CrossSummary.of(series.withVersion(EstimatorVersion.THIRD), pilot, 1024);

@@ -32,6 +32,7 @@ import io.arimadb.model.start.SummaryLevels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +220,7 @@ class LongRegressionTest {
                 .withColumn("large", TestSeries.rescaleValues(TestSeries.simulateArma22(rowCount, 9), 1e12, 0))
                 .withOptions(Transform.NONE, tableName, RegressionSpec.Method.JOINT)
                 .createSeries(order, 5);
-        LeastSquares pilot = LeastSquares.estimate(series, FitOptions.DEFAULT.getSpec(order));
+        LeastSquares pilot = LeastSquares.estimate(series, FitOptions.DEFAULT.getSpec(order), Set.of());
         CrossProductsTask task = CrossSummary.createTask(series.design(), pilot, 1024);
 
         double[] expected = CrossSummary.sumProducts(series, task, false);
@@ -256,9 +257,9 @@ class LongRegressionTest {
         Order order = model.order();
         RegressionSeries series = data.createSeries(order, 1);
         LikelihoodSpec spec = new LikelihoodSpec(order, options.hasStationaryStart());
-        LeastSquares pilot = LeastSquares.estimate(series, LeastSquares.removeArmaTerms(model.getSpec()));
+        LeastSquares pilot = LeastSquares.estimate(series, LeastSquares.removeArmaTerms(model.getSpec()), Set.of());
         ProfileLikelihood profile = new ProfileLikelihood(
-                new ProfileLikelihood.Problem(series, series, spec, pilot, null),
+                new ProfileLikelihood.Problem(series, series, spec, pilot, null, null, options.version()),
                 ProfileLikelihood.Source.SEQUENTIAL,
                 PassListener.NONE,
                 errors -> new SequentialFilter(errors, spec));
@@ -274,7 +275,8 @@ class LongRegressionTest {
                 end.sums().residualCount(),
                 count);
         double[] none = {};
-        return new FittedModel(
+        return profile.addRegression(
+                new FittedModel(
                         order,
                         end.coefficients(),
                         StandardErrors.compute(end.expansion(), count),
@@ -284,12 +286,8 @@ class LongRegressionTest {
                         0,
                         0,
                         none,
-                        none)
-                .withRegression(
-                        profile.estimateRegression(
-                                end.coefficients(), StandardErrors.factorCovariance(end.expansion(), count), sums),
-                        none,
-                        none);
+                        none),
+                StandardErrors.factorCovariance(end.expansion(), count));
     }
 
     private static void assertSameFit(FittedModel actual, FittedModel expected) {

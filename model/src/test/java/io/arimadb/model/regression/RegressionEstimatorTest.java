@@ -30,6 +30,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,7 +172,7 @@ class RegressionEstimatorTest {
         double[] coefficients = {0.5, -0.2, 0.3};
         RegressionCase data = RegressionCase.simulate(RegressionCase.simulateErrors(order, 40_000), "24:1");
         RegressionSeries series = data.createSeries(order, 2);
-        LeastSquares pilot = LeastSquares.estimate(series, ModelSpec.of(Order.of(0, 1, 0)));
+        LeastSquares pilot = LeastSquares.estimate(series, ModelSpec.of(Order.of(0, 1, 0)), Set.of());
         SummaryProfile exact = new SummaryProfile(pilot);
         SummaryProfile.Minimum expected =
                 exact.findPoint(series, order, coefficients).orElseThrow().findMinimum();

@@ -55,6 +55,7 @@ public final class SeriesMessages {
                 .setInitialValues(options.initialValues().name())
                 .setLagging(options.lagging().name())
                 .setSeedStates(options.seedStates())
+                .setOmitsDependentRegressors(options.omitsDependentRegressors())
                 .setEstimatorVersion(options.version().toMessage());
         Optional.ofNullable(spec.regression())
                 .map(RegressionMessages::toMessage)
@@ -76,7 +77,8 @@ public final class SeriesMessages {
                         FitOptions.InitialValues.valueOf(message.getInitialValues()),
                         FitOptions.Lagging.valueOf(message.getLagging()),
                         message.getSeedStates(),
-                        EstimatorVersion.fromMessage(message.getEstimatorVersion())),
+                        EstimatorVersion.fromMessage(message.getEstimatorVersion()),
+                        message.getOmitsDependentRegressors()),
                 message.hasRegression() ? RegressionMessages.toSpec(message.getRegression()) : null,
                 message.getHasAutomaticOrders());
     }

@@ -76,6 +76,6 @@ final class RegressionForecasts {
         }
         RegressorReader.reserveTable(
                 scope, view.getTable(name), spec.columnNames().size());
-        return view.findUnconfirmedTable(name).orElseThrow();
+        return scope.pinCommittedTable(view, name);
     }
 }

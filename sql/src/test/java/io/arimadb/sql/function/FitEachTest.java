@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FitEachTest extends KeyedTableTestBase {
     private static final List<String> FITTED_IDS = List.of("complete", "gaps", "long", "long with gaps");
@@ -251,9 +250,6 @@ class FitEachTest extends KeyedTableTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a text id is not converted to the type of the series column",
-            withExceptions = AssertionError.class)
     void modelsWithTextIdsFindSeriesWithIntegerIds() throws SQLException {
         execute("SELECT arima_generate('u', 400, series_count => 2, ar => ARRAY[0.6])");
         execute("SELECT arima_fit_each('u', 'value', '(1,0,0)', 'models')");

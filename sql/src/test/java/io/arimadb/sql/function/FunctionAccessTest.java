@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The transactions in which each function may run. */
 class FunctionAccessTest extends SqlTestBase {
@@ -74,9 +73,6 @@ class FunctionAccessTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the source table is checked for uncommitted writes",
-            withExceptions = AssertionError.class)
     void backtestRefusesARegressorTableWithUncommittedWrites() throws SQLException {
         execute("CREATE TABLE u AS SELECT ts, sin(ts) AS x FROM t");
         fitId = queryRows(
@@ -85,7 +81,14 @@ class FunctionAccessTest extends SqlTestBase {
 
         execute("BEGIN; UPDATE u SET x = 1000 * x");
 
-        assertRefused("25001", "arima_backtest(:fit, 5, 5)");
+        assertRefused(
+                "25001",
+                "arima_backtest(:fit, 5, 5)",
+                "arima_backtest(:fit, 5, 5, group_by => 'step')",
+                "arima_forecast(:fit, 1, from_newest_rows => true)",
+                "arima_ljung_box(:fit)",
+                "arima_anomalies(:fit)",
+                "arima_residuals(:fit, 'access_residuals')");
     }
 
     private void assertRefused(String expectedSqlState, String... calls) throws SQLException {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGStatement;
 
 /** Checks the functions on an AR(1) model against its closed forms, which the queries compute. */
@@ -315,9 +314,6 @@ class ModelFunctionsTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the forecast requires the row count of the conditional sum of squares",
-            withExceptions = SQLException.class)
     void forecastsFromTheNewestRowsOfAShortSeries() throws SQLException {
         execute(
                 "CREATE TABLE u AS SELECT i AS ts, 100 + 10 * sin(i * pi() / 6) + sin(i * i) AS value FROM generate_series(0, 35) i");
@@ -331,9 +327,6 @@ class ModelFunctionsTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the search does not converge on nearly collinear terms",
-            withExceptions = AssertionError.class)
     void fitsAnnualFourierTermsToAHundredDays() throws SQLException {
         execute(
                 "CREATE TABLE u AS SELECT i AS ts, round((300 + 20 * sin(i / 9.0) + 10 * sin(i * i))::numeric, 1) AS value FROM generate_series(0, 99) i");

@@ -6,7 +6,8 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Regressions on each series of a table, on the workers' batches and on chunks, against tables that hold one series. */
 class RegressionEachTest extends KeyedTableTestBase {
@@ -135,9 +136,6 @@ class RegressionEachTest extends KeyedTableTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a regressor that is 0 on all rows of a series fails its fits",
-            withExceptions = AssertionError.class)
     void seriesThatStartsAfterTheOnlyHolidayGetsAModel() throws SQLException {
         insertSeries("new", 800, "i >= 400");
         execute("CREATE TABLE u AS SELECT ts, (ts < '2024-01-02')::int AS holiday FROM each_weather");
@@ -147,5 +145,27 @@ class RegressionEachTest extends KeyedTableTestBase {
 
         assertThat(queryRows("SELECT status, error FROM models WHERE series_id = 'new'"))
                 .containsExactly("complete|null");
+    }
+
+    /** The columns are 0, constant, and a multiple of {@code x}. */
+    @ParameterizedTest
+    @CsvSource({"'(1,0,1)', joint", "'(0,1,1)', joint", "'(1,0,0)', least_squares", "auto, least_squares"})
+    void regressorsThatASeriesDoesNotDetermineAreOmitted(String orders, String method) throws SQLException {
+        execute("CREATE TABLE u AS SELECT ts, 0 AS zero, x, 7 AS constant, 2 * x AS multiple FROM each_weather");
+        String call =
+                "SELECT arima_fit_each('t', 'value', '%s', 'models', regression => '%s', regressor_table => 'u', regressors => ARRAY[%%s])"
+                        .formatted(orders, method);
+        String query =
+                "SELECT series_id, model, round(aic::numeric, 4), round(regressor_params[%d]::numeric, 5), round(forecast::numeric, 4) FROM models JOIN arima_forecast_each('models', 1) USING (series_id) WHERE rank = 1 ORDER BY 1";
+        execute(call.formatted("'x'"));
+        List<String> expected = queryRows(query.formatted(1));
+        execute("DROP TABLE models");
+
+        assertThat(queryWarnings(call.formatted("'zero', 'x', 'constant', 'multiple'")))
+                .anyMatch(warning -> warning.contains("the effect of \"zero\", \"constant\", \"multiple\""));
+
+        assertThat(queryRows(query.formatted(2))).hasSize(3).isEqualTo(expected);
+        assertThat(queryRows("SELECT DISTINCT regressor_params[1], regressor_std_errors[1] FROM models WHERE rank = 1"))
+                .containsExactly("0|NaN");
     }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeriesModeTest extends KeyedTableTestBase {
     private static final String CONCATENATE = ", series_mode => 'concatenate'";
@@ -255,29 +254,57 @@ class SeriesModeTest extends KeyedTableTestBase {
                 .allMatch(row -> row.contains("series a has the interval 1 hour, but series e has 2 hours"));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the distance of two readings counts as their series' interval",
-            withExceptions = AssertionError.class)
-    void seriesOfTwoIrregularReadingsTakesTheIntervalOfTheOthers() throws SQLException {
-        insertSeries("a", 200, "true");
-        execute("INSERT INTO t VALUES ('new', '2024-01-05 00:00:01', 10), ('new', '2024-01-05 01:00:05', 11)");
+    @ParameterizedTest
+    @ValueSource(strings = {"1, 3605", "0, 7200", "0, 7200, 14400", "0, 3700, 18100, 43000"})
+    void seriesOfAFewReadingsTakesTheIntervalOfTheOthers(String seconds) throws SQLException {
+        insertSeries("z", 200, "true");
+        execute(
+                "INSERT INTO t SELECT 'new', timestamp '2024-01-05' + s * interval '1 second', 10 + sin(s) FROM unnest(ARRAY[%s]) AS u(s)"
+                        .formatted(seconds));
 
-        assertThat(queryRows("SELECT status, error FROM arima_fit('t', 'value', '(1,0,0)'%s)".formatted(CONCATENATE)))
-                .containsExactly("complete|null");
+        for (String mode : List.of(CONCATENATE, ", series_mode => 'pool'")) {
+            assertThat(queryEstimates("t", mode))
+                    .isEqualTo(queryEstimates("t", mode + ", time_interval => '1 hour'"))
+                    .allMatch(row -> row.contains("|null|"));
+        }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the missing times of a long gap count towards the limit of chunks",
-            withExceptions = AssertionError.class)
     void concatenatesSeriesWithAReadingDecadesBeforeTheOthers() throws SQLException {
         execute("CREATE TABLE u (sensor int, ts bigint, value float8, PRIMARY KEY (sensor, ts))");
         execute(
                 "INSERT INTO u SELECT s, CASE WHEN i = 0 THEN 0 ELSE 1700006400 + i END, sin(i * i + s) FROM generate_series(1, 100) s, generate_series(0, 50) i");
 
-        assertThat(queryRows("SELECT status, error FROM arima_fit('u', 'value', '(1,0,0)'%s)".formatted(CONCATENATE)))
-                .containsExactly("complete|null");
+        execute(
+                "INSERT INTO u SELECT 101, i + i / 3000 * 1000000000::bigint, sin(i * i) FROM generate_series(0, 13000) i");
+        execute("DROP TABLE t");
+        execute("CREATE TABLE t AS SELECT (sensor - 1) * 1700006451::bigint + ts AS position, value FROM u");
+        String query =
+                "SELECT row_count, round(log_likelihood::numeric, 4) FROM arima_fit('%s', 'value', '(1,0,0)'%s) WHERE chunk_count < 100";
+
+        assertThat(queryRows(query.formatted("u", CONCATENATE)))
+                .hasSize(1)
+                .isEqualTo(queryRows(query.formatted("t", "")));
+    }
+
+    /** The gaps of the merged table are longer than {@code max_lag}, but are not breaks. */
+    @Test
+    void correlogramsOfAPoolHaveNoPairsAcrossSeries() throws SQLException {
+        insertMeters("i % 97 <> 5");
+        mergeTable("8000 * (ascii(meter_id) - 97) + extract(epoch FROM ts) / 3600", "true");
+        String columns = "SELECT lag, round(acf::numeric, 6), round(pacf::numeric, 6) FROM ";
+
+        for (String[] calls : List.of(
+                new String[] {
+                    "arima_acf('t', 'value', differencing => '(0,1,0)', series_mode => 'pool')",
+                    "arima_acf('u', 'value', differencing => '(0,1,0)')"
+                },
+                new String[] {
+                    "arima_residual_acf(%s)".formatted(fitBestModel("t", ", series_mode => 'pool'")),
+                    "arima_residual_acf(%s)".formatted(fitBestModel("u", ""))
+                })) {
+            assertThat(queryRows(columns + calls[0])).hasSize(48).isEqualTo(queryRows(columns + calls[1]));
+        }
     }
 
     private static double[] parseNumbers(List<String> rows) {

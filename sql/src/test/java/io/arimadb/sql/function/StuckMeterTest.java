@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The errors of a regression keep moving while its meter is stuck, but its intervals ignore those readings as any model's do. */
 class StuckMeterTest extends KeyedTableTestBase {
@@ -49,10 +47,10 @@ class StuckMeterTest extends KeyedTableTestBase {
         assertPooledWidthAfterStuckZeros(condition, FOURIER);
     }
 
-    @Test
-    @ExpectedToFail("without regressors, the residuals of the first 128 equal readings stay in the window")
-    void meterStuckFarFromItsLevelKeepsTheWidthOfAPlainModel() throws SQLException {
-        assertPooledWidthAfterStuckZeros("true", "");
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "i <> 500"})
+    void meterStuckFarFromItsLevelKeepsTheWidthOfAPlainModel(String condition) throws SQLException {
+        assertPooledWidthAfterStuckZeros(condition, "");
     }
 
     private void assertPooledWidthAfterStuckZeros(String condition, String options) throws SQLException {

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster's answers on series with gaps and irregular times. The model's tests compare its own with R's. */
 @Tag("process")
@@ -167,9 +166,6 @@ class MissingReadingsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the separators of the series count as missing readings",
-            withExceptions = SQLException.class)
     void computesTheAutocorrelationsOfAPoolOfManyShortSeries() throws Exception {
         // The shared cluster's chunks are too small for 512 series.
         try (ProcessCluster cluster = ProcessCluster.start(1, 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS);

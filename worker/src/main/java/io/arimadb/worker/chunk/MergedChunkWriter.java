@@ -8,6 +8,7 @@ import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.storage.KeyRange;
 import java.util.List;
@@ -71,12 +72,13 @@ final class MergedChunkWriter {
     private void addPiece(DerivedChunks.Build build, DerivedChunk.Piece piece, SeriesCopy copy, Readings stored) {
         DerivedChunk derivation = build.derivation();
         KeyRange interval = BlockMessages.fromMessage(build.chunk().getId().getInterval());
+        RowOptionsMessage options = piece.hasRowOptions() ? piece.getRowOptions() : derivation.getRowOptions();
         Readings readings = stored;
-        KeyRuns runs = copy.findPositions(derivation.getRowOptions()).orElse(null);
+        KeyRuns runs = copy.findPositions(options).orElse(null);
         if (runs == null) {
             PlannedReadings planned = PlannedReadings.create(
                     stored,
-                    SeriesMessages.toRowOptions(derivation.getRowOptions(), Order.of(0, 0, 0)),
+                    SeriesMessages.toRowOptions(options, Order.of(0, 0, 0)),
                     SeriesMessages.toColumns(derivation.getColumns()));
             readings = planned.readings();
             runs = planned.listPositions();

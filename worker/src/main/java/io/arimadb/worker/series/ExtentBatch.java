@@ -152,7 +152,9 @@ final class ExtentBatch {
                 .setGapCount(span.gapCount())
                 .setInterval(span.interval())
                 .setWarning(span.warning())
-                .setLastTime(span.lastKey());
+                .setLastTime(span.lastKey())
+                .setOmittedCount(span.countedRows().omittedCount())
+                .addAllCutPositions(span.countedRows().cutPositions().asList());
         // Otherwise a fit's interval would depend on the release of each series' worker.
         if (span.calendar() != null && options.grid().version().isAtLeast(EstimatorVersion.THIRD)) {
             extent.setCalendar(GridMessages.toMessage(span.calendar()));

@@ -62,11 +62,6 @@ public record FunctionAccess(boolean changesState, Function<FunctionCall, Option
 
     /** Throws if the session's transaction has changed a table whose committed rows {@code call} reads. */
     public static void checkCommitted(String functionName, FunctionCall call, String tableName) {
-        if (call.scope().getContext().getTransaction().hasWritten(tableName)) {
-            throw new ArimadbException(
-                    ErrorCode.ACTIVE_SQL_TRANSACTION,
-                    "this transaction has changed table \"%s\", but %s reads only committed rows; COMMIT first"
-                            .formatted(tableName, functionName));
-        }
+        call.scope().checkCommitted(functionName, tableName);
     }
 }

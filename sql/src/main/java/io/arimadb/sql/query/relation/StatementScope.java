@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.relation;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -53,7 +55,7 @@ public final class StatementScope implements AutoCloseable {
         return coordinator
                 .getFits()
                 .withTables(
-                        tableName -> pinTable(getTables(), tableName),
+                        tableName -> pinCommittedTable(getTables(), tableName),
                         fit -> pinTable(
                                 getTablesForFit(fit), fit.request().series().tableName()));
     }
@@ -64,7 +66,7 @@ public final class StatementScope implements AutoCloseable {
         Optional<TableSnapshot> regressors = fit.request()
                 .options()
                 .findValue(SearchOptions.REGRESSOR_TABLE)
-                .map(name -> pinTable(getTables(), name));
+                .map(name -> pinCommittedTable(getTables(), name));
         return coordinator.getFits().withTables(_ -> regressors.orElseThrow(), _ -> source);
     }
 
@@ -79,6 +81,22 @@ public final class StatementScope implements AutoCloseable {
                         .getModelNames()
                         .getEntry(modelName)
                         .getFitId());
+    }
+
+    /** Throws if the session's transaction has changed a table whose committed rows {@code functionName} reads. */
+    void checkCommitted(String functionName, String tableName) {
+        if (getTransaction().hasWritten(tableName)) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "this transaction has changed table \"%s\", but %s reads only committed rows; COMMIT first"
+                            .formatted(tableName, functionName));
+        }
+    }
+
+    /** Returns the snapshot of a table that workers will read for a function, unless the session's transaction has changed it. */
+    public TableSnapshot pinCommittedTable(ReadView view, String tableName) {
+        checkCommitted("the function", tableName);
+        return pinTable(view, tableName);
     }
 
     private static TableSnapshot pinTable(ReadView view, String tableName) {
