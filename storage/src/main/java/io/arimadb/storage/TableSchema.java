@@ -19,17 +19,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableSchema(
         List<Column> columns, int timeColumnIndex, @Nullable PrimaryKey primaryKey) {
+    /** The limit of a table in the catalog. */
     public static final int MAX_COLUMN_COUNT = 1600;
+
+    /** The limit of any schema. A statement spools a key, an old row and a new row as one. */
+    public static final int MAX_SPOOLED_COLUMN_COUNT = 2 * MAX_COLUMN_COUNT + 1;
 
     /** The last column of a lookup table, in place of a time column. Its value is always 0, and no identifier can name it. */
     public static final Column HIDDEN_KEY = new Column("", ColumnType.BIGINT);
 
     public TableSchema {
         columns = List.copyOf(columns);
-        if (columns.size() > MAX_COLUMN_COUNT) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "a table can have at most %d columns, got %d".formatted(MAX_COLUMN_COUNT, columns.size()));
+        if (columns.size() > MAX_SPOOLED_COLUMN_COUNT) {
+            throw createColumnCountError(columns.size());
         }
         Set<String> names = new HashSet<>();
         for (Column column : columns) {
@@ -74,6 +76,13 @@ public record TableSchema(
     public static TableSchema createLookup(List<Column> columns, @Nullable PrimaryKey primaryKey) {
         return new TableSchema(
                 ImmutableList.<Column>builder().addAll(columns).add(HIDDEN_KEY).build(), columns.size(), primaryKey);
+    }
+
+    /** Throws {@code LIMIT_EXCEEDED} if no table can have this many columns. */
+    public void checkColumnCount() {
+        if (columns.size() > MAX_COLUMN_COUNT) {
+            throw createColumnCountError(columns.size());
+        }
     }
 
     /** Returns false for a lookup table, whose {@link #getTimeColumn} is {@link #HIDDEN_KEY}. */
@@ -173,6 +182,12 @@ public record TableSchema(
         return IntStream.range(0, columns.size())
                 .filter(index -> predicate.test(columns.get(index)))
                 .findFirst();
+    }
+
+    private static ArimadbException createColumnCountError(int columnCount) {
+        return new ArimadbException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "a table can have at most %d columns, got %d".formatted(MAX_COLUMN_COUNT, columnCount));
     }
 
     private static ArimadbException createDefinitionError(String message) {

@@ -26,6 +26,7 @@ public final class TableStatements {
     private TableStatements() {}
 
     public static TableStatement createTable(String name, TableSchema schema) {
+        schema.checkColumnCount();
         return TableStatement.newBuilder()
                 .setTableName(name)
                 .setCreate(CatalogMessages.toMessage(schema))

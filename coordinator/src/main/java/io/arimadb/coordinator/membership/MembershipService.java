@@ -104,7 +104,7 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         private boolean ended;
         private long sentIncarnation;
         private int sentClusterVersion;
-        private CoordinatorAddresses sentCoordinators = CoordinatorAddresses.getDefaultInstance();
+        private long sentGeneration;
 
         HeartbeatObserver(StreamObserver<DirectoryUpdate> updates) {
             this.updates = updates;
@@ -136,9 +136,8 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
                         .build());
             }
             CoordinatorAddresses coordinators = catalog.getCoordinatorAddresses();
-            if (coordinators.getGeneration() != sentCoordinators.getGeneration()
-                    || coordinators.getRecoveryTerm() != sentCoordinators.getRecoveryTerm()) {
-                sentCoordinators = coordinators;
+            if (coordinators.getGeneration() != sentGeneration) {
+                sentGeneration = coordinators.getGeneration();
                 updates.onNext(DirectoryUpdate.newBuilder()
                         .setCoordinators(coordinators)
                         .build());

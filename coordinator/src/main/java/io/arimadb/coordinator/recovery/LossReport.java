@@ -30,10 +30,7 @@ public final class LossReport {
             lines.add("Lost: the next %d entries of this log, which cannot be read.".formatted(unreadableEntryCount));
         }
         lines.add(
-                survivor.getLineage()
-                                .includesRecord(
-                                        survey.latestPosition().getIncarnation(),
-                                        survey.latestPosition().getLogIndex())
+                survivor.getLineage().accountsFor(survey.latestPosition())
                         ? "Unknown: no worker that answered has seen another commit, but workers lag by about a second."
                         : "Lost: all other writes, user changes and searches, at least up to %s."
                                 .formatted(CatalogPositions.describePosition(survey.latestPosition())));

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
@@ -447,6 +448,11 @@ final class BlockTransaction implements Transaction {
         buffers.discardAll();
         transaction.abort();
         markClosed();
+    }
+
+    @VisibleForTesting
+    WriteContext getContext() {
+        return context;
     }
 
     /** Returns false, with the transaction open, if a conflict of keys has refused the batch. It may be that of another transaction. */

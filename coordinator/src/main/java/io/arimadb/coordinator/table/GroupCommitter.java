@@ -38,6 +38,9 @@ final class GroupCommitter {
     /** How long an interrupted transaction still waits for the outcome of a record that may have been sent. */
     private static final Duration INTERRUPTED_TIMEOUT = Duration.ofSeconds(1);
 
+    /** A transaction whose batch was discarded this often gets a batch of its own, which no other transaction can cancel. */
+    private static final int MAX_DISCARD_COUNT = 2;
+
     private final Writer writer;
     private final Duration maxQueueDelay;
     private final Lock lock = new ReentrantLock();
@@ -67,6 +70,7 @@ final class GroupCommitter {
         final RowBatch rows;
         final Condition change = lock.newCondition();
         Stage stage = Stage.QUEUED;
+        int discardCount;
 
         @Nullable
         RuntimeException failure;
@@ -188,7 +192,7 @@ final class GroupCommitter {
 
     private List<Request> startBatch(Key key, Queue queue) {
         List<Request> batch = new ArrayList<>();
-        for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !queue.requests.isEmpty(); ) {
+        for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && canJoinBatch(batch, queue.requests.peek()); ) {
             Request request = queue.requests.remove();
             request.stage = Stage.WRITING;
             batch.add(request);
@@ -199,6 +203,14 @@ final class GroupCommitter {
         queue.lastStartNanos = System.nanoTime();
         advanceQueue(key, queue);
         return batch;
+    }
+
+    /** The requests of a discarded batch are not exposed to the cancellations of those that have arrived since. */
+    private static boolean canJoinBatch(List<Request> batch, @Nullable Request request) {
+        return request != null
+                && (batch.isEmpty()
+                        || (request.discardCount == batch.getFirst().discardCount
+                                && request.discardCount < MAX_DISCARD_COUNT));
     }
 
     private void commitBatch(Key key, Queue queue, List<Request> batch) {
@@ -249,6 +261,7 @@ final class GroupCommitter {
                 }
                 if (isFirstCanceled || failure instanceof BatchCanceledException) {
                     request.stage = Stage.QUEUED;
+                    request.discardCount++;
                     queue.requests.addFirst(request);
                     request.change.signal();
                 } else {

@@ -31,7 +31,9 @@ import java.util.function.IntPredicate;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCounts) {
+    /** For probes that may each send all keys. */
     private static final int MAX_CONCURRENT_PROBES = 16;
+
     private static final int MAX_CONCURRENT_SCANS = 64;
 
     /** If the probes would send each key more often than this, the blocks are not clustered, and most have few rows between the keys. */
@@ -49,8 +51,13 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
                 probedBlocks.add(block);
             }
         }
+        boolean repeatsKeys =
+                probedBlocks.stream().mapToLong(counts::countKeysInside).sum()
+                        > (long) MAX_PROBES_PER_KEY * keys.length;
         var _ = TaskGroup.mapConcurrently(
-                counts.countSparseBlocks(reader, probedBlocks), MAX_CONCURRENT_PROBES, block -> {
+                repeatsKeys ? counts.countSparseBlocks(reader, probedBlocks) : probedBlocks,
+                repeatsKeys ? MAX_CONCURRENT_PROBES : MAX_CONCURRENT_SCANS,
+                block -> {
                     if (!counts.tryCountGaps(smallBlocks.readKeys(reader, block))) {
                         counts.probeBlock(reader, block);
                     }
@@ -77,13 +84,23 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
             otherRowCount += gapCounts[index];
             if (matchCounts[index] == 0 || !isSelected.test(index)) {
                 otherRowCount += matchCounts[index];
-            } else if (otherRowCount == 0
+                continue;
+            }
+            long firstKey = keys[index];
+            while (index + 1 < keys.length
+                    && gapCounts[index + 1] == 0
+                    && matchCounts[index + 1] > 0
+                    && !codec.crossesSeries(firstKey, keys[index + 1])
+                    && isSelected.test(index + 1)) {
+                index++;
+            }
+            if (otherRowCount == 0
                     && !runs.isEmpty()
-                    && !codec.crossesSeries(runs.getLast().keys.lastKey(), keys[index])) {
+                    && !codec.crossesSeries(runs.getLast().keys.lastKey(), firstKey)) {
                 Run last = runs.removeLast();
                 runs.add(new Run(new KeyRange(last.keys.firstKey(), keys[index]), last.precedingRowCount));
             } else {
-                runs.add(new Run(new KeyRange(keys[index], keys[index]), otherRowCount));
+                runs.add(new Run(new KeyRange(firstKey, keys[index]), otherRowCount));
                 otherRowCount = 0;
             }
         }
@@ -97,8 +114,7 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
 
     /** Counts the rows of those {@code blocks} that have fewer keys to return than a probe would send. Returns the others. */
     private List<BlockEntry> countSparseBlocks(TableReader reader, List<BlockEntry> blocks) {
-        if (keys.length < MAX_SCANNED_KEY_COUNT
-                || blocks.stream().mapToLong(this::countKeysInside).sum() <= (long) MAX_PROBES_PER_KEY * keys.length) {
+        if (keys.length < MAX_SCANNED_KEY_COUNT) {
             return blocks;
         }
         return TaskGroup.mapConcurrently(

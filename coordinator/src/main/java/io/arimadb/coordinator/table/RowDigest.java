@@ -23,7 +23,7 @@ record RowDigest(long low, long high) {
         return new RowDigest(low, high);
     }
 
-    private static ByteBuffer hashRow(RowBatch rows, int rowIndex) {
+    static ByteBuffer hashRow(RowBatch rows, int rowIndex) {
         Hasher hasher = Hashing.murmur3_128().newHasher();
         for (int columnIndex = 0; columnIndex < rows.getColumnCount(); columnIndex++) {
             Object value = rows.getValue(columnIndex, rowIndex);

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.collect.Lists;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
@@ -10,7 +11,6 @@ import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,25 +73,24 @@ final class RowSpool implements AutoCloseable {
         buffered.ifPresent(target::append);
     }
 
-    /** As {@link WriteContext#readBatches}, for rows whose key is their first column. */
-    void readSortedRows(Consumer<RowBatch> consumer) {
+    /** Returns all rows in the order of their key, which is their first column. */
+    RowCursor openSortedRows() {
         rows.awaitWrites();
-        if (blocks.isEmpty()) {
-            // A copy, its sorted form, and the permutation.
-            try (var _ = context.chargeBytes(3 * rows.getBufferedBytes())) {
-                rows.copyBuffer()
-                        .map(batch -> batch.sortByKey(0))
-                        .ifPresent(batch -> context.readBatches(new SliceCursor(batch), consumer));
-            }
-        } else {
-            TableReader reader = context.openBlocks(rows.getTable(), writeBlocks());
-            context.readBatches(
-                    context.scanRows(
-                            reader,
-                            rows.getTable().schema().listColumnIndexes(),
-                            List.of(),
-                            ScanRequest.RowOrder.ASCENDING),
-                    consumer);
+        if (!blocks.isEmpty()) {
+            return context.scanRows(
+                    context.openBlocks(rows.getTable(), writeBlocks()),
+                    rows.getTable().schema().listColumnIndexes(),
+                    List.of(),
+                    ScanRequest.RowOrder.ASCENDING);
+        }
+        // A copy, its sorted form, and the permutation.
+        MemoryBudget.Reservation reservation = context.chargeBytes(3 * rows.getBufferedBytes());
+        try {
+            return new SliceCursor(
+                    rows.copyBuffer().map(batch -> batch.sortByKey(0)).orElse(new RowBatch(List.of(), 0)), reservation);
+        } catch (RuntimeException e) {
+            reservation.close();
+            throw e;
         }
     }
 
@@ -102,9 +101,11 @@ final class RowSpool implements AutoCloseable {
 
     private static final class SliceCursor implements RowCursor {
         private final RowBatch rows;
+        private final MemoryBudget.Reservation reservation;
         private int offset;
 
-        SliceCursor(RowBatch rows) {
+        SliceCursor(RowBatch rows, MemoryBudget.Reservation reservation) {
+            this.reservation = reservation;
             this.rows = rows;
         }
 
@@ -118,6 +119,8 @@ final class RowSpool implements AutoCloseable {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            reservation.close();
+        }
     }
 }

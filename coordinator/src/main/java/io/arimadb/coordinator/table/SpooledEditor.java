@@ -42,6 +42,9 @@ abstract class SpooledEditor implements RowEditor {
     /** {@code rows} are sorted by their first column, and are all that have those keys. */
     abstract void editRows(TableEdit edit, RowBatch rows);
 
+    /** See {@link WriteContext#readBatches}. The returned rows reach {@link #editRows}, together with the last rows of their last key. */
+    abstract RowBatch reduceRows(TableEdit edit, RowBatch rows);
+
     /** Spools {@code rows} under the keys that {@code keyColumns} gives them. */
     void spoolRows(RowBatch keyColumns, RowBatch rows) {
         spool.append(
@@ -50,7 +53,11 @@ abstract class SpooledEditor implements RowEditor {
 
     @Override
     public long applyChanges() {
-        return target.applyEdit(spool.findKeysInMemory(), edit -> spool.readSortedRows(rows -> editRows(edit, rows)));
+        return target.applyEdit(
+                spool.findKeysInMemory(),
+                edit -> target.getContext()
+                        .readBatches(
+                                spool.openSortedRows(), rows -> editRows(edit, rows), rows -> reduceRows(edit, rows)));
     }
 
     @Override

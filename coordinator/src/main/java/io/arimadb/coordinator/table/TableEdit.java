@@ -13,6 +13,7 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TimeRange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -68,11 +69,26 @@ final class TableEdit implements AutoCloseable {
         removedRowCount += rowCount;
     }
 
-    /** Deletes the rows with {@code keys}, which ascend and are distinct, in favor of new rows that count as the change. */
-    void replaceKeys(long[] keys) {
-        KeyCounts counts = probeKeys(keys);
-        rewriter.deleteRuns(counts.findRuns(_ -> true));
-        removedRowCount += Arrays.stream(counts.matchCounts()).sum();
+    /**
+     * Deletes the stored rows that have the keys of {@code newRows}, in favor of those, which count as the change.
+     *
+     * @param checker gets batches of the new rows' ascending keys with the counts of the distinct ones, on any thread, and may refuse them
+     */
+    void replaceKeys(TableReader newRows, BiConsumer<long[], KeyCounts> checker) {
+        record Replacement(List<KeyCounts.Run> runs, long rowCount) {}
+        new KeyWindows(context, newRows)
+                .mapKeys(
+                        keys -> {
+                            KeyCounts counts = probeKeys(removeRepeatedKeys(keys));
+                            checker.accept(keys, counts);
+                            return new Replacement(
+                                    counts.findRuns(_ -> true),
+                                    Arrays.stream(counts.matchCounts()).sum());
+                        },
+                        replacement -> {
+                            rewriter.deleteRuns(replacement.runs);
+                            removedRowCount += replacement.rowCount;
+                        });
     }
 
     /** {@code keys} are ascending and distinct. */
@@ -102,6 +118,12 @@ final class TableEdit implements AutoCloseable {
         hasUncheckedKeys |= !Arrays.equals(
                 stored.getColumn(table.schema().timeColumnIndex()).getLongs(), 0, count, freeKeys.getLongs(), 0, count);
         newRows.append(stored);
+    }
+
+    /** Adds rows with all columns of the table, whose keys may be in use. */
+    void addUncheckedRows(RowBatch rows) {
+        requireKeyCheck();
+        newRows.append(encoder.encodeRows(rows));
     }
 
     /** Has the keys of all new rows checked. Call it if a row that stays can have a key that was given as free. */
@@ -150,6 +172,9 @@ final class TableEdit implements AutoCloseable {
     }
 
     private static long[] removeRepeatedKeys(long[] sortedKeys) {
+        if (UniqueKeys.findRepeatedKey(sortedKeys).isEmpty()) {
+            return sortedKeys;
+        }
         return IntStream.range(0, sortedKeys.length)
                 .filter(index -> index == 0 || sortedKeys[index] != sortedKeys[index - 1])
                 .mapToLong(index -> sortedKeys[index])

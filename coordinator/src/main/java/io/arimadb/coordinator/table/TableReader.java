@@ -84,6 +84,11 @@ final class TableReader {
         return range;
     }
 
+    /** Returns a reader of the keys in {@code subrange}, which must have one. */
+    TableReader selectRange(KeyRange subrange) {
+        return new TableReader(table, new KeyRangeSet(keys.intersect(subrange)), client, replicaFinder, latestState);
+    }
+
     ClusterVersion getClusterVersion() {
         return latestState.get().getClusterVersion();
     }

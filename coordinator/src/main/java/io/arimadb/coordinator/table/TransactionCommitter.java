@@ -26,6 +26,9 @@ record TransactionCommitter(
     /** A commit is sent again while nearby writes conflict with it in the change log, but not in their rows. */
     private static final int MAX_COMMIT_ATTEMPT_COUNT = 100;
 
+    /** Leaves room for the fields that the catalog adds to a record. */
+    private static final long MAX_UNSTAGED_DELETION_BYTES = Catalog.MAX_RECORD_BYTES - (64L << 10);
+
     /** Commits unless a removal or a unique key conflicts with a concurrent write. A refused commit leaves the transaction open. */
     void commitCheckedStatements(List<TableStatement> statements) {
         boolean hasLargeDeletion = statements.stream().anyMatch(TransactionMemory::isLargeDeletion);
@@ -36,8 +39,9 @@ record TransactionCommitter(
         for (int attempt = 1; ; attempt++) {
             CatalogCommand command =
                     createCommand(uniqueKeys.addSnapshotVersions(removals.addSnapshotVersions(statements)));
-            boolean isStaged = command.getSerializedSize() > CatalogRestore.FRAGMENT_BYTES
-                    && (hasLargeDeletion || statements.stream().anyMatch(TableStatement::hasAddSeries));
+            boolean isStaged = statements.stream().anyMatch(TableStatement::hasAddSeries)
+                    ? command.getSerializedSize() > CatalogRestore.FRAGMENT_BYTES
+                    : hasLargeDeletion && command.getSerializedSize() > MAX_UNSTAGED_DELETION_BYTES;
             try {
                 executeCommit(command, isStaged);
                 return;

@@ -18,7 +18,8 @@ final class TransactionMemory implements AutoCloseable {
     /** A packed range takes as much heap as another, so it counts as twice this many bytes even if it has fewer. */
     private static final long MIN_BYTES_PER_KEY_STEP = 6;
 
-    private static final int MAX_UNSTAGED_RANGE_COUNT = 300_000;
+    /** Statements of fewer ranges count towards the limit of one record. */
+    private static final int MAX_UNSTAGED_RANGE_COUNT = 2048;
 
     /** Small transactions never queue. */
     private static final long MAX_UNRESERVED_BYTES = 4 << 10;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.util.ArrayDeque;
@@ -27,10 +28,14 @@ final class UpdateEditor extends SpooledEditor {
     private final int oldColumnCount;
 
     private final boolean addsRows;
+    private final WriteContext context;
+    /** Has the earlier rows of the next batch's first key. */
+    private @Nullable LargeKeyMatcher largeKey;
 
     UpdateEditor(Target target, boolean addsRows, boolean hasOldValues) {
         super(target, listSpooledTypes(target.getEncoder().table().schema(), addsRows, hasOldValues));
         this.addsRows = addsRows;
+        context = target.getContext();
         schema = target.getEncoder().table().schema();
         checkArgument(hasOldValues || schema.hasPrimaryKey(), "a table without a primary key needs hasOldValues");
         oldColumnCount = hasOldValues ? schema.columns().size() : 0;
@@ -52,9 +57,56 @@ final class UpdateEditor extends SpooledEditor {
         }
     }
 
-    /** A join can select a row several times, and only one of them counts. */
+    @Override
+    RowBatch reduceRows(TableEdit edit, RowBatch rows) {
+        int[] firstRows = findFirstRows(rows);
+        if (oldColumnCount == 0) {
+            return rows.selectRows(firstRows);
+        }
+        int lastKeyRow = firstRows[firstRows.length - 1];
+        if (lastKeyRow > 0) {
+            editRows(edit, selectRange(rows, 0, lastKeyRow));
+        }
+        if (largeKey == null) {
+            largeKey = new LargeKeyMatcher(context, edit, rows.getLong(0, lastKeyRow), rows);
+        }
+        largeKey.addRows(selectRange(rows, lastKeyRow, rows.getRowCount()));
+        return selectRange(rows, 0, 0);
+    }
+
     @Override
     void editRows(TableEdit edit, RowBatch rows) {
+        if (largeKey == null) {
+            editBatch(edit, rows);
+            return;
+        }
+        int[] firstRows = findFirstRows(rows);
+        int endRow = firstRows.length > 1 ? firstRows[1] : rows.getRowCount();
+        try (LargeKeyMatcher matcher = largeKey) {
+            largeKey = null;
+            checkState(rows.getLong(0, 0) == matcher.getKey(), "the batch does not continue key %s", matcher.getKey());
+            matcher.addRows(selectRange(rows, 0, endRow));
+            matcher.editRows();
+            edit.getRewriter().deleteRange(new KeyRange(matcher.getKey(), matcher.getKey()));
+        }
+        if (endRow < rows.getRowCount()) {
+            editBatch(edit, selectRange(rows, endRow, rows.getRowCount()));
+        }
+    }
+
+    @Override
+    public void close() {
+        try (var _ = largeKey) {
+            super.close();
+        }
+    }
+
+    private static RowBatch selectRange(RowBatch rows, int startRow, int endRow) {
+        return rows.selectRows(IntStream.range(startRow, endRow).toArray());
+    }
+
+    /** A join can select a row several times, and only one of them counts. */
+    private void editBatch(TableEdit edit, RowBatch rows) {
         int[] firstRows = findFirstRows(rows);
         KeyCounts counts = edit.probeKeys(selectKeys(rows, firstRows));
         BitSet changedRows = new BitSet();

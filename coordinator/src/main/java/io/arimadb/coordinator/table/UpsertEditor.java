@@ -14,13 +14,14 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.block.BlockCursor;
-import io.arimadb.storage.block.BlockEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * position in the statement. The rows of blocks have no positions, so there a repeated key is a {@code CARDINALITY_VIOLATION} even for DO NOTHING.
  */
 public final class UpsertEditor extends SpooledEditor {
-    private static final int MAX_EXISTING_BYTES = BlockEncoder.TARGET_BYTE_SIZE;
+    /** The stored rows of one call of the action. They can be far wider than the proposed rows, which determine a batch. */
+    private static final int MAX_EXISTING_BYTES = 2 * WriteContext.BATCH_BYTES;
+
+    /** The stored rows in a growing buffer, and the updated rows in another. */
+    private static final int HEAP_BYTES_PER_EXISTING_BYTE = 4;
 
     private final TableSchema schema;
     private final Target target;
@@ -97,6 +102,33 @@ public final class UpsertEditor extends SpooledEditor {
         return blocks.isEmpty() ? super.applyChanges() : target.applyEdit(Optional.empty(), this::editBlocks);
     }
 
+    /**
+     * Applies the blocks as the new rows of an UPDATE that keeps their keys, in a table with or without a primary key, and returns their number. Throws {@code
+     * CARDINALITY_VIOLATION} and changes nothing unless they replace each stored row of those keys exactly once.
+     *
+     * @param mayShareKeys whether several new rows of one key are known to come from different stored rows
+     */
+    public long applyUpdate(boolean mayShareKeys) {
+        return target.applyEdit(Optional.empty(), edit -> {
+            edit.replaceKeys(target.getContext().openBlocks(target.getEncoder().table(), blocks), (keys, counts) -> {
+                int row = 0;
+                for (int index = 0; index < counts.keys().length; index++) {
+                    int firstRow = row;
+                    while (row < keys.length && keys[row] == counts.keys()[index]) {
+                        row++;
+                    }
+                    if (row - firstRow != counts.matchCounts()[index] || (row - firstRow > 1 && !mayShareKeys)) {
+                        throw new ArimadbException(
+                                ErrorCode.CARDINALITY_VIOLATION,
+                                "key %d has %d new rows and %d stored ones"
+                                        .formatted(keys[firstRow], row - firstRow, counts.matchCounts()[index]));
+                    }
+                }
+            });
+            edit.addNewBlocks(blocks);
+        });
+    }
+
     /** The blocks join the table as they are, unless a conflict keeps a part of a stored row. */
     private void editBlocks(TableEdit edit) {
         WriteContext context = target.getContext();
@@ -109,10 +141,7 @@ public final class UpsertEditor extends SpooledEditor {
                 new TableBlocks(proposed, /* isEmpty= */ false), edit.listOverlappingBlocks(proposed))) {
             edit.addNewBlocks(blocks);
         } else if (action != null && action.replacesWholeRows()) {
-            context.readKeys(proposed, List.of(), keys -> {
-                checkDistinct(keys);
-                edit.replaceKeys(keys);
-            });
+            edit.replaceKeys(proposed, (keys, _) -> checkDistinct(keys));
             edit.addNewBlocks(blocks);
         } else {
             List<Integer> columnIndexes = Lists.asList(
@@ -136,6 +165,11 @@ public final class UpsertEditor extends SpooledEditor {
         editDistinctRows(edit, removeRepeatedKeys(spooledRows));
     }
 
+    @Override
+    RowBatch reduceRows(TableEdit edit, RowBatch spooledRows) {
+        return removeRepeatedKeys(spooledRows);
+    }
+
     /** {@code rows} start with their keys, which ascend, and the columns of the table. */
     private void editDistinctRows(TableEdit edit, RowBatch rows) {
         KeyCounts counts = edit.probeKeys(rows.getColumn(0).copyLongs());
@@ -152,21 +186,27 @@ public final class UpsertEditor extends SpooledEditor {
 
     private void updateRows(TableEdit edit, RowBatch rows, KeyCounts counts, ConflictAction action) {
         int[] conflictingRows = findRows(counts, true);
-        RowBatch proposed = rows.selectRows(conflictingRows);
-        ConflictAction.Updates updates = action.updateRows(
-                readExistingRows(edit, counts, action.getExistingColumnIndexes(), conflictingRows.length),
-                getTableColumns(proposed));
         BitSet updatedRows = new BitSet();
-        updates.rowIndexes().forEach(index -> updatedRows.set(conflictingRows[index]));
+        AtomicInteger readCount = new AtomicInteger();
+        readExistingRows(edit, counts, action.getExistingColumnIndexes(), conflictingRows.length, existing -> {
+            int startIndex = readCount.getAndAdd(existing.getRowCount());
+            RowBatch proposed = rows.selectRows(Arrays.copyOfRange(conflictingRows, startIndex, readCount.get()));
+            ConflictAction.Updates updates = action.updateRows(existing, getTableColumns(proposed));
+            updates.rowIndexes().forEach(index -> updatedRows.set(conflictingRows[startIndex + index]));
+            edit.addNewRows(updates.rows(), proposed.getColumn(0).selectRows(Ints.toArray(updates.rowIndexes())));
+            edit.countRemovedRows(updates.rowIndexes().size());
+        });
+        checkState(
+                readCount.get() == conflictingRows.length, "%s keys have %s rows", conflictingRows.length, readCount);
         edit.getRewriter().deleteRuns(counts.findRuns(updatedRows::get));
-        edit.addNewRows(updates.rows(), proposed.getColumn(0).selectRows(Ints.toArray(updates.rowIndexes())));
-        edit.countRemovedRows(updates.rowIndexes().size());
     }
 
-    private RowBatch readExistingRows(
-            TableEdit edit, KeyCounts counts, List<Integer> columnIndexes, int expectedRowCount) {
+    /** Passes the stored rows of the {@code keyCount} used keys to {@code consumer}, in key order and in batches. */
+    private void readExistingRows(
+            TableEdit edit, KeyCounts counts, List<Integer> columnIndexes, int keyCount, Consumer<RowBatch> consumer) {
         if (columnIndexes.isEmpty()) {
-            return new RowBatch(List.of(), expectedRowCount);
+            consumer.accept(new RowBatch(List.of(), keyCount));
+            return;
         }
         for (int index = 0; index < counts.keys().length; index++) {
             if (counts.matchCounts()[index] > 1) {
@@ -175,21 +215,16 @@ public final class UpsertEditor extends SpooledEditor {
             }
         }
         RowBatch.Builder existing = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
-        edit.readRows(counts.selectKeys(_ -> true), columnIndexes, batch -> {
-            existing.appendRows(batch, 0, batch.getRowCount());
-            if (existing.getByteSize() > MAX_EXISTING_BYTES) {
-                throw new ArimadbException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "the existing rows of a batch of keys exceed %d MiB; upsert fewer rows at a time"
-                                .formatted(MAX_EXISTING_BYTES >> 20));
-            }
-        });
-        checkState(
-                existing.getRowCount() == expectedRowCount,
-                "%s keys have %s rows",
-                expectedRowCount,
-                existing.getRowCount());
-        return existing.build();
+        try (var reservation = target.getContext().chargeBytes(0)) {
+            edit.readRows(counts.selectKeys(_ -> true), columnIndexes, batch -> {
+                if (existing.getByteSize() > MAX_EXISTING_BYTES) {
+                    consumer.accept(existing.build());
+                }
+                existing.appendRows(batch, 0, batch.getRowCount());
+                reservation.forceResize(HEAP_BYTES_PER_EXISTING_BYTE * existing.getByteSize());
+            });
+            consumer.accept(existing.build());
+        }
     }
 
     /** As in PostgreSQL, DO NOTHING takes the first row of a key, and DO UPDATE refuses a second one. */

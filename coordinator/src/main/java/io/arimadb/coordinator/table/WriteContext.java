@@ -3,9 +3,7 @@ package io.arimadb.coordinator.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogMessages;
@@ -21,10 +19,10 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.BlockCursor;
-import io.arimadb.storage.block.BlockEncoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.pcollections.TreePMap;
 
 /** What the parts of one transaction need in order to write blocks and to read them back before the commit. */
@@ -35,11 +33,12 @@ record WriteContext(
         ReplicatedTables tables,
         UserIdentity user,
         CatalogTransaction transaction) {
-    private static final int BATCH_BYTES = 4 << 20;
+    static final int BATCH_BYTES = 4 << 20;
     /** A batch in a growing buffer, its copies in other orders, and the counts of its keys. */
     private static final int HEAP_BYTES_PER_BATCH_BYTE = 6;
 
-    private static final int MAX_BYTES_PER_KEY = BlockEncoder.TARGET_BYTE_SIZE;
+    /** The rows of one key extend a batch up to this size. */
+    private static final int MAX_BATCH_BYTES = BATCH_BYTES / 4 * 5;
 
     /** Returns a reader of all rows of {@code blocks}, which have the schema of {@code table} and are in no statement yet. */
     TableReader openBlocks(TableSnapshot table, List<WrittenBlock> blocks) {
@@ -84,11 +83,21 @@ record WriteContext(
                 rows -> consumer.accept(rows.getColumn(0).copyLongs()));
     }
 
+    /** As the other {@code readBatches}, for a {@code consumer} that refuses a repeated key. It gets such a key at least twice in one batch. */
+    void readBatches(RowCursor cursor, Consumer<RowBatch> consumer) {
+        readBatches(cursor, consumer, rows -> {
+            consumer.accept(rows);
+            return rows.selectRows(new int[0]);
+        });
+    }
+
     /**
      * Gathers the rows of {@code cursor}, which are sorted by a key in their first column, into large batches, and closes
      * it. The rows of one key are in one batch.
+     *
+     * @param reducer takes a full batch whose last key is repeated and has further rows, and returns the rows that are to precede those
      */
-    void readBatches(RowCursor cursor, Consumer<RowBatch> consumer) {
+    void readBatches(RowCursor cursor, Consumer<RowBatch> consumer, UnaryOperator<RowBatch> reducer) {
         try (cursor;
                 var reservation = chargeBytes(0)) {
             RowBatch rows = cursor.readBatch();
@@ -99,6 +108,10 @@ record WriteContext(
             for (; rows != null; rows = cursor.readBatch()) {
                 Blocking.checkInterrupted();
                 int count = batch.getByteSize() < BATCH_BYTES ? rows.getRowCount() : countRowsOfLastKey(batch, rows);
+                if (count > 0 && batch.getByteSize() > MAX_BATCH_BYTES && repeatsLastKey(batch)) {
+                    RowBatch reduced = reducer.apply(batch.build());
+                    batch.appendRows(reduced, 0, reduced.getRowCount());
+                }
                 batch.appendRows(rows, 0, count);
 
                 reservation.forceResize(HEAP_BYTES_PER_BATCH_BYTE * batch.getByteSize());
@@ -111,17 +124,16 @@ record WriteContext(
         }
     }
 
+    private static boolean repeatsLastKey(RowBatch.Builder batch) {
+        long[] keys = batch.getColumn(0).getLongs();
+        return batch.getRowCount() > 1 && keys[batch.getRowCount() - 2] == keys[batch.getRowCount() - 1];
+    }
+
     private static int countRowsOfLastKey(RowBatch.Builder batch, RowBatch rows) {
         long lastKey = batch.getColumn(0).getLongs()[batch.getRowCount() - 1];
         int count = 0;
         while (count < rows.getRowCount() && rows.getLong(0, count) == lastKey) {
             count++;
-        }
-        if (count > 0 && batch.getByteSize() > MAX_BYTES_PER_KEY) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the statement changes more than %d MiB of rows that have the same key; change fewer at a time"
-                            .formatted(MAX_BYTES_PER_KEY >> 20));
         }
         return count;
     }

@@ -26,7 +26,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The test decides when the block of each batch is written, and the outcome of its record. */
 class GroupCommitterTest {
@@ -146,9 +145,6 @@ class GroupCommitterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a discarded batch takes new members, each of which can discard it again",
-            withExceptions = AssertionError.class)
     void transactionsOfADiscardedBatchAreNotExposedToLaterCancellations() {
         List<Commit> commits = startBatchOfThree();
         Batch discarded = takeBatch(1, 2, 3);
@@ -163,6 +159,27 @@ class GroupCommitterTest {
         commits.forEach(commit -> commit.thread().interrupt());
 
         assertThat(repeated.keys()).doesNotContain(4L);
+    }
+
+    @Test
+    void transactionsOfABatchThatIsDiscardedTwiceCommitAlone() {
+        Commit earlier = startCommit(USER, TABLE, 0);
+        Batch earlierBatch = takeBatch(0);
+        List<Commit> commits =
+                LongStream.rangeClosed(1, 4).mapToObj(this::queueCommit).toList();
+        earlierBatch.commit();
+        earlier.assertSuccess();
+
+        for (int batchSize = 4; batchSize > 2; batchSize--) {
+            Batch discarded = takeBatch(LongStream.rangeClosed(1, batchSize).toArray());
+            commits.get(batchSize - 1).thread().interrupt();
+            commits.get(batchSize - 1).assertCode(ErrorCode.QUERY_CANCELED);
+            discarded.commit();
+        }
+        takeBatch(1).commit();
+        takeBatch(2).commit();
+
+        commits.subList(0, 2).forEach(Commit::assertSuccess);
     }
 
     private static TableSnapshot createTable(String name) {

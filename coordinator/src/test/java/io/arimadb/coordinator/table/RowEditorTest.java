@@ -3,12 +3,15 @@ package io.arimadb.coordinator.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.primitives.Longs;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TombstoneSelector;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -16,7 +19,10 @@ import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.TimeResolution;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +32,8 @@ class RowEditorTest {
             List.of(new Column("meter", ColumnType.BIGINT), new Column("ts", ColumnType.BIGINT)),
             1,
             new PrimaryKey(0, TimeResolution.SECOND));
+
+    private static final long PARTITION_TIME_COUNT = 1 << 21;
 
     @TempDir
     Path directory;
@@ -145,6 +153,101 @@ class RowEditorTest {
                             .isEqualTo(2);
                 }
             });
+        }
+    }
+
+    /**
+     * Each block has 20,000 series, with seven rows in each of two partitions. Neither partition's runs fit in the catalog, but the series
+     * of the newest one do.
+     */
+    @Test
+    void scatteredDeletionSpansNoFutureTimeOfTheNewestPartition() throws IOException {
+        int seriesCount = 100_000;
+        long[] times = LongStream.range(0, 14)
+                .map(index -> index / 7 * PARTITION_TIME_COUNT + index % 7)
+                .toArray();
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(cluster, seriesCount, 20_000, times);
+
+            TestTables.runTransaction(cluster, transaction -> {
+                List<TimeRange> deletedTimes = LongStream.of(times)
+                        .filter(time -> time % 2 == 0)
+                        .mapToObj(time -> new TimeRange(time, time))
+                        .toList();
+                assertThat(transaction.deleteTimes("t", deletedTimes)).isEqualTo(8 * seriesCount);
+                insertRow(cluster, 7, PARTITION_TIME_COUNT + 7);
+            });
+
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isEqualTo(6 * seriesCount + 1);
+            TestTables.runTransaction(cluster, transaction -> {
+                List<TimeRange> keptTimes = LongStream.of(times)
+                        .filter(time -> time % 2 == 1)
+                        .mapToObj(time -> new TimeRange(time, time))
+                        .toList();
+                assertThat(transaction.deleteTimes("t", keptTimes)).isEqualTo(6 * seriesCount);
+            });
+        }
+    }
+
+    @Test
+    void blockOfWholeSeriesGetsOnlyTheirTombstones() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(cluster, 400, 100, new long[] {0, 1, PARTITION_TIME_COUNT});
+            TestTables.runTransaction(
+                    cluster, transaction -> transaction.deleteTimes("t", List.of(new TimeRange(0, 0))));
+
+            TableSnapshot table = cluster.catalog.read().getTable("t");
+            TombstoneSelector selector = new TombstoneSelector(table, KeyRangeSet.ALL);
+            assertThat(table.getBlocks())
+                    .extracting(
+                            block -> selector.selectTombstones(List.of(block)).getVersionsCount())
+                    .containsExactly(100, 100, 100, 100);
+        }
+    }
+
+    /** The new blocks have 1.8 million keys, and those of each block lie in three partitions. */
+    @Test
+    void keysOfManyBlocksAreReadInSeveralWindows() throws IOException {
+        long[] times = LongStream.range(0, 3000)
+                .map(index -> index * (PARTITION_TIME_COUNT / 1000 + 1))
+                .toArray();
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(cluster, 600, 50, times);
+            TableSnapshot table = cluster.catalog.read().getTable("t");
+            List<long[]> batches = new ArrayList<>();
+
+            TestTables.runTransaction(cluster, transaction -> {
+                try (SnapshotView view = (SnapshotView) transaction.openView()) {
+                    new KeyWindows(((BlockTransaction) transaction).getContext(), view.openReader("t", KeyRangeSet.ALL))
+                            .mapKeys(keys -> keys, batches::add);
+                }
+            });
+
+            assertThat(batches).hasSizeGreaterThan(2);
+            long[] expectedKeys = IntStream.range(0, 600)
+                    .boxed()
+                    .flatMapToLong(ordinal -> LongStream.of(times)
+                            .map(time -> table.schema().getKeyCodec().encodeKey(ordinal, time)))
+                    .sorted()
+                    .toArray();
+            assertThat(Arrays.mismatch(Longs.concat(batches.toArray(long[][]::new)), expectedKeys))
+                    .isEqualTo(-1);
+        }
+    }
+
+    private static void createTableOfWholeSeries(
+            InProcessCluster cluster, int seriesCount, int blockSeriesCount, long[] times) {
+        TestTables.runTransaction(cluster, transaction -> transaction.createTable("t", SCHEMA));
+        for (long firstMeter = 0; firstMeter < seriesCount; firstMeter += blockSeriesCount) {
+            long[] rows = LongStream.range(firstMeter * times.length, (firstMeter + blockSeriesCount) * times.length)
+                    .toArray();
+            RowBatch batch = RowBatch.ofLongs(
+                    LongStream.of(rows).map(row -> row / times.length).toArray(),
+                    LongStream.of(rows)
+                            .map(row -> times[(int) (row % times.length)])
+                            .toArray());
+            TestTables.runTransaction(cluster, transaction -> transaction.append("t", batch));
         }
     }
 

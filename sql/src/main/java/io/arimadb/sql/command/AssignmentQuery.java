@@ -1,6 +1,7 @@
 package io.arimadb.sql.command;
 
 import com.google.common.collect.Lists;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.token.Token;
@@ -18,6 +19,7 @@ import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,13 @@ final class AssignmentQuery {
         try (RowCursor cursor = query.execute(parameters, context)) {
             new RowWriter(results, context.getTimeZone(), consumer).writeRows(query.getColumns(), cursor);
         }
+    }
+
+    /** See {@link PreparedQuery#insertOnWorkers}. The query must have no leading columns. */
+    OptionalLong writeOnWorkers(
+            String tableName, UpsertEditor editor, List<@Nullable Object> parameters, QueryContext context) {
+        return query.insertOnWorkers(
+                tableName, new ColumnSelection(schema, schema.listColumnIndexes()), editor, parameters, context);
     }
 
     /** The new row's columns keep their names, which errors show. Its time column, or else the old one, refuses NULL. */

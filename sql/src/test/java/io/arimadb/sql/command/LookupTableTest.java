@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -84,13 +83,22 @@ class LookupTableTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "all rows have one hidden key, whose changed rows are limited to 32 MiB",
-            withExceptions = SQLException.class)
     void updatesAllRowsOfALargeTableWithoutAPrimaryKey() throws SQLException {
         execute(
                 "CREATE TABLE t AS SELECT repeat('n', 500) || i AS name, 'a' AS feeder FROM generate_series(1, 40000) i");
 
         assertThat(execute("UPDATE t SET feeder = 'b'")).isEqualTo(40_000);
+        assertThat(queryRows("SELECT feeder, count(DISTINCT name), count(*) FROM t GROUP BY 1"))
+                .containsExactly("b|40000|40000");
+    }
+
+    @Test
+    void deletesManyEqualRowsThatAJoinSelectsTwice() throws SQLException {
+        execute("CREATE TABLE t AS SELECT repeat('n', 2000) || i % 3 AS name FROM generate_series(1, 15000) i");
+
+        assertThat(execute("DELETE FROM t USING (VALUES ('1'), ('1'), ('2')) AS s(digit) WHERE right(name, 1) = digit"))
+                .isEqualTo(10_000);
+        assertThat(queryRows("SELECT right(name, 1), count(*) FROM t GROUP BY 1"))
+                .containsExactly("0|5000");
     }
 }

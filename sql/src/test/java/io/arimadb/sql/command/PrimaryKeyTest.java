@@ -323,9 +323,6 @@ class PrimaryKeyTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "one tombstone covers the later times of the series between the first and the last",
-            withExceptions = SQLException.class)
     void updateOfManyAdjacentSeriesDoesNotConflictWithALaterReading() throws SQLException {
         execute("CREATE TABLE t (meter int, ts bigint, n int, PRIMARY KEY (meter, ts))");
         execute("INSERT INTO t SELECT i % 100, i / 100, 1 FROM generate_series(0, 4799) i");
@@ -339,9 +336,6 @@ class PrimaryKeyTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a batch is sized by the proposed rows, and refused for its stored rows",
-            withExceptions = SQLException.class)
     void upsertsANarrowColumnOfWideRows() throws SQLException {
         execute("CREATE TABLE t (ts bigint PRIMARY KEY, n int, note text)");
         execute("INSERT INTO t SELECT i, 1, repeat('n', 1000) || i FROM generate_series(1, 40000) i");
@@ -350,6 +344,25 @@ class PrimaryKeyTest extends SqlTestBase {
                         execute(
                                 "INSERT INTO t SELECT i, 2 FROM generate_series(1, 40000) i ON CONFLICT (ts) DO UPDATE SET n = excluded.n"))
                 .isEqualTo(40_000);
+        assertThat(
+                        execute(
+                                "INSERT INTO t SELECT i, i FROM generate_series(1, 40000) i ON CONFLICT (ts) DO UPDATE SET n = t.n + excluded.n WHERE t.ts % 4 > 0"))
+                .isEqualTo(30_000);
+        assertThat(
+                        queryRows(
+                                "SELECT count(*), bool_and(n = CASE WHEN ts % 4 > 0 THEN 2 + ts ELSE 2 END AND note = repeat('n', 1000) || ts) FROM t"))
+                .containsExactly("40000|t");
+    }
+
+    @Test
+    void doNothingTakesTheFirstOfVeryManyRowsOfOneKey() throws SQLException {
+        execute("CREATE TABLE t (ts bigint PRIMARY KEY, n int, note text)");
+
+        assertThat(
+                        execute(
+                                "INSERT INTO t SELECT i / 19999, i, repeat('n', 2000) FROM generate_series(1, 20000) i ON CONFLICT DO NOTHING"))
+                .isEqualTo(2);
+        assertThat(queryRows("SELECT ts, n FROM t ORDER BY 1")).containsExactly("0|1", "1|19999");
     }
 
     @Test

@@ -238,16 +238,21 @@ class WriteStatementTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the old and the new row together count towards the limit of 1,600 columns",
-            withExceptions = SQLException.class)
-    void updatesATableOf900Columns() throws SQLException {
-        execute(IntStream.range(0, 900)
-                .mapToObj("meter%d float8"::formatted)
-                .collect(Collectors.joining(", ", "CREATE TABLE t (ts bigint, ", ")")));
-        execute("INSERT INTO t (ts, meter1) VALUES (1, 1), (2, 2)");
+    void changesATableOfTheMostColumns() throws SQLException {
+        String columns =
+                IntStream.range(1, 1600).mapToObj("meter%d float8"::formatted).collect(Collectors.joining(", "));
+        execute("CREATE TABLE t (ts bigint, %1$s); CREATE TEMP TABLE keyed (ts bigint PRIMARY KEY, %1$s)"
+                .formatted(columns));
+        execute("INSERT INTO t (ts, meter1) VALUES (1, 1), (2, 2); INSERT INTO keyed (ts, meter1) VALUES (1, 1)");
 
         assertThat(execute("UPDATE t SET meter1 = 5 WHERE ts = 1")).isOne();
+        execute(
+                "INSERT INTO keyed (ts, meter1) VALUES (1, 2) ON CONFLICT (ts) DO UPDATE SET meter1 = keyed.meter1 + 6");
+
+        assertThat(queryRows("SELECT meter1 FROM t UNION ALL SELECT meter1 FROM keyed ORDER BY 1"))
+                .containsExactly("2", "5", "7");
+        assertSqlError("54000", () -> execute("ALTER TABLE t ADD note text"));
+        assertSqlError("54000", () -> execute("CREATE TABLE wider (ts bigint, note text, %s)".formatted(columns)));
     }
 
     @Test

@@ -65,7 +65,7 @@ public final class RowBatchCodec {
     }
 
     public static List<ColumnType> readColumnTypes(ByteReader input) {
-        return IntStream.range(0, input.readBoundedVarint("column count", TableSchema.MAX_COLUMN_COUNT))
+        return IntStream.range(0, input.readBoundedVarint("column count", TableSchema.MAX_SPOOLED_COLUMN_COUNT))
                 .mapToObj(_ -> ColumnType.fromCode(input.readUnsignedByte()))
                 .toList();
     }

@@ -1,0 +1,154 @@
+package io.arimadb.coordinator.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.arimadb.common.Blocking;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pairs the selected rows of one key with its stored rows, if they exceed a batch. Both are spooled under a hash of their values, and merged
+ * in its order, so the memory does not grow with their number. Not thread-safe.
+ */
+final class LargeKeyMatcher implements AutoCloseable {
+    private final WriteContext context;
+    private final TableEdit edit;
+    private final TableSchema schema;
+    private final long key;
+    private final RowSpool selectedRows;
+
+    /** The selected rows that have the current hash, but other values than the stored row that has passed them. */
+    private final Map<List<@Nullable Object>, Deque<RowBatch>> skippedRowsByValues = new HashMap<>();
+
+    private long currentHash;
+    private @Nullable RowBatch selectedBatch;
+    private int selectedIndex;
+
+    /** A selected row has {@code key}, the old values, and for an UPDATE the new ones, as {@code rows} do. */
+    LargeKeyMatcher(WriteContext context, TableEdit edit, long key, RowBatch rows) {
+        this.context = context;
+        this.edit = edit;
+        this.key = key;
+        schema = edit.getTable().schema();
+        selectedRows = RowSpool.openForValues(
+                context, edit.getTable().name(), rows.getColumnTypes().subList(1, rows.getColumnCount()));
+    }
+
+    long getKey() {
+        return key;
+    }
+
+    void addRows(RowBatch rows) {
+        selectedRows.append(prependHashes(rows.sliceColumns(1, rows.getColumnCount())));
+    }
+
+    /** Keeps the stored rows that were not selected, and adds the new versions of the others. The caller deletes the key. */
+    void editRows() {
+        long matchCount = 0;
+        try (RowSpool storedRows =
+                RowSpool.openForValues(context, edit.getTable().name(), schema.getColumnTypes())) {
+            edit.readRows(
+                    KeyRangeSet.of(new KeyRange(key, key)),
+                    schema.listColumnIndexes(),
+                    rows -> storedRows.append(prependHashes(rows)));
+            try (RowCursor selected = selectedRows.openSortedRows();
+                    RowCursor stored = storedRows.openSortedRows()) {
+                selectedBatch = selected.readBatch();
+                for (RowBatch rows = stored.readBatch(); rows != null; rows = stored.readBatch()) {
+                    Blocking.checkInterrupted();
+                    matchCount += editBatch(rows, selected);
+                }
+            }
+        }
+        checkState(matchCount > 0, "table %s lacks the selected rows of key %s", edit.getTable(), key);
+        edit.countRemovedRows(matchCount);
+    }
+
+    @Override
+    public void close() {
+        selectedRows.close();
+    }
+
+    /** Returns the number of {@code stored} rows that were selected. */
+    private int editBatch(RowBatch stored, RowCursor selected) {
+        int columnCount = schema.columns().size();
+        IntStream.Builder keptRows = IntStream.builder();
+        RowBatch.Builder newRows = RowBatch.builder(schema.getColumnTypes());
+        int matchCount = 0;
+        for (int row = 0; row < stored.getRowCount(); row++) {
+            RowBatch match = takeMatch(stored.getLong(0, row), getValues(stored, row), selected);
+            if (match == null) {
+                keptRows.add(row);
+                continue;
+            }
+            matchCount++;
+            if (match.getColumnCount() > 1 + columnCount) {
+                newRows.appendRows(match.sliceColumns(1 + columnCount, match.getColumnCount()), 0, 1);
+            }
+            if (newRows.getByteSize() >= WriteContext.BATCH_BYTES) {
+                edit.addUncheckedRows(newRows.build());
+            }
+        }
+        edit.addUncheckedRows(newRows.build());
+        edit.getRewriter()
+                .keepRows(stored.sliceColumns(1, 1 + columnCount)
+                        .selectRows(keptRows.build().toArray()));
+        return matchCount;
+    }
+
+    /** Equal rows are interchangeable, so each stored row takes one selection of its {@code values}, if one is left. */
+    private @Nullable RowBatch takeMatch(long hash, List<@Nullable Object> values, RowCursor selected) {
+        if (hash != currentHash) {
+            skippedRowsByValues.clear();
+            currentHash = hash;
+        }
+        Deque<RowBatch> skippedRows = skippedRowsByValues.isEmpty() ? null : skippedRowsByValues.get(values);
+        if (skippedRows != null && !skippedRows.isEmpty()) {
+            return skippedRows.remove();
+        }
+        while (selectedBatch != null && selectedBatch.getLong(0, selectedIndex) <= hash) {
+            RowBatch row = selectedBatch.selectRows(new int[] {selectedIndex++});
+            if (selectedIndex == selectedBatch.getRowCount()) {
+                selectedBatch = selected.readBatch();
+                selectedIndex = 0;
+            }
+            if (row.getLong(0, 0) == hash) {
+                List<@Nullable Object> selectedValues = getValues(row, 0);
+                if (selectedValues.equals(values)) {
+                    return row;
+                }
+                skippedRowsByValues
+                        .computeIfAbsent(selectedValues, _ -> new ArrayDeque<>())
+                        .add(row);
+            }
+        }
+        return null;
+    }
+
+    /** {@code rows} start with the columns of the table. */
+    private RowBatch prependHashes(RowBatch rows) {
+        RowBatch values = rows.sliceColumns(0, schema.columns().size());
+        return RowBatch.ofLongs(IntStream.range(0, rows.getRowCount())
+                        .mapToLong(row -> RowDigest.hashRow(values, row).getLong())
+                        .toArray())
+                .appendColumns(rows);
+    }
+
+    private List<@Nullable Object> getValues(RowBatch rows, int rowIndex) {
+        List<@Nullable Object> values = new ArrayList<>(schema.columns().size());
+        for (int index = 1; index <= schema.columns().size(); index++) {
+            values.add(rows.getValue(index, rowIndex));
+        }
+        return values;
+    }
+}

@@ -1,0 +1,16 @@
+# A large UPDATE and a scattered DELETE did not finish
+
+**Found by** a model that ran 0.6.0 on 100 one-core workers. On 4.4e9 rows of 150,000 meters, an UPDATE of each meter's last month (2.2e8 rows) and a DELETE of a scattered 0.1% were canceled after 150 s, with the workers over 80% idle.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Each updated row passed through the coordinator four times: selected, spooled, merged and written | Once its query has returned 8 MiB, an UPDATE that keeps its keys starts again as an insertion on the workers. The keys of those blocks identify the old rows. If they do not, the first query continues | `LargeUpdateTest` |
+| Those keys would have come from one merge of 4,300 blocks, in pages of a few hundred rows | `KeyWindows` reads and probes up to 16 key ranges at once. Upserts of whole rows share it | `RowEditorTest.keysOfManyBlocksAreReadInSeveralWindows` |
+| The rows between deleted runs were rewritten by key range. In a table that was loaded by meter, each range had rows of 26 blocks on different workers, so the coordinator copied the whole table | `RewritePlanner` divides them by block. A worker rewrites only blocks that it stores | `RewritePlannerTest` |
+| A block of 35 meters spans the keys of all, so after the UPDATE each task was sent all 150,000 tombstones | `TombstoneSelector` selects them by the block's series | `RowEditorTest.blockOfWholeSeriesGetsOnlyTheirTombstones` |
+| Only 16 probes were in flight | 64 are, unless each has most of the keys | |
+
+Finding the runs on the workers was rejected. It needs a new message, and an exchange of the stored keys unless the table is clustered, while the keys of a regular grid cost the network almost nothing.
+Starting every UPDATE on the workers was rejected, since they write one block for each block that has a selected row.
+
+**Cost.** The first 8 MiB of a large UPDATE are computed twice. One that returns to the coordinator has also written its rows in vain.
