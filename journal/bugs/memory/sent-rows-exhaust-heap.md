@@ -23,6 +23,6 @@ At first a response also left after 5 s, or a paused receiver would block all ot
 
 **Cost.** A fetch takes one more task on a compute thread. A worker with little heap for its cores sends fewer responses at once.
 
-Several paused receivers can fill both pools, and then delay the others until they resume or their calls time out. Keepalive pings from the server would end such calls sooner; that was not tried.
+Several paused receivers can fill both pools, [until their connections are closed](paused-receivers-block-transfers.md).
 
 **Not reserved in advance.** A relay learns the size of a source's response only on its arrival, so gRPC's buffer holds it before the relay can refuse it.

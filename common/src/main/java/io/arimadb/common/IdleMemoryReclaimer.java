@@ -3,6 +3,7 @@ package io.arimadb.common;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * Has idle work return its memory to a {@link MemoryBudget}. Work that continues must then read or allocate again, so the
@@ -20,8 +21,10 @@ public final class IdleMemoryReclaimer implements AutoCloseable {
     /** Measures for how long one piece of work has been idle. */
     public final class Timer {
         private final GuardedTask releaseTask;
+        private final LongSupplier ownBytes;
 
-        private Timer(GuardedTask releaseTask) {
+        private Timer(GuardedTask releaseTask, LongSupplier ownBytes) {
+            this.ownBytes = ownBytes;
             this.releaseTask = releaseTask;
         }
 
@@ -43,7 +46,12 @@ public final class IdleMemoryReclaimer implements AutoCloseable {
 
     /** Returns a stopped timer. At each expiry it stops, and {@code releaseAction} runs on a thread of its own. */
     public Timer createTimer(GuardedTask.Action releaseAction) {
-        return new Timer(new GuardedTask("release idle memory", releaseAction));
+        return createTimer(releaseAction, () -> 0);
+    }
+
+    /** As {@link #createTimer(GuardedTask.Action)}, for work whose {@code ownBytes} alone must not shorten its timeout. */
+    public Timer createTimer(GuardedTask.Action releaseAction, LongSupplier ownBytes) {
+        return new Timer(new GuardedTask("release idle memory", releaseAction), ownBytes);
     }
 
     @Override
@@ -52,8 +60,9 @@ public final class IdleMemoryReclaimer implements AutoCloseable {
     }
 
     private void expireTimers() {
-        long timeoutNanos = (budget.isUnderPressure() ? IDLE_TIMEOUT_UNDER_PRESSURE : IDLE_TIMEOUT).toNanos();
         startNanosByTimer.forEach((timer, startNanos) -> {
+            boolean isUnderPressure = budget.isUnderPressure(timer.ownBytes.getAsLong());
+            long timeoutNanos = (isUnderPressure ? IDLE_TIMEOUT_UNDER_PRESSURE : IDLE_TIMEOUT).toNanos();
             if (System.nanoTime() - startNanos > timeoutNanos && startNanosByTimer.remove(timer, startNanos)) {
                 Thread.startVirtualThread(timer.releaseTask::tryRun);
             }

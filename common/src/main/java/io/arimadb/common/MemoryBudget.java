@@ -94,9 +94,9 @@ public final class MemoryBudget {
         return waiters.size();
     }
 
-    /** Returns whether idle work should return its memory promptly, because other work may be short of it. */
-    public boolean isUnderPressure() {
-        return reservedBytes.get() > capacityBytes / 4 || !waiters.isEmpty();
+    /** Returns whether idle work should return its memory promptly, because other work may be short of it. {@code ownBytes} count as free. */
+    public boolean isUnderPressure(long ownBytes) {
+        return reservedBytes.get() - ownBytes > capacityBytes / 4 || !waiters.isEmpty();
     }
 
     /** Returns the most that one user can hold, which is when no other holds anything. Larger work must be split. */
@@ -131,13 +131,26 @@ public final class MemoryBudget {
     }
 
     /**
-     * As {@link #reserveBytes}, for a {@linkplain #openStepReservation step} that cannot be split and must run even on a small heap. It reserves at most
-     * {@link #getMaxStepBytes}.
+     * As {@link #reserveBytes}, for a {@linkplain #openStepReservation step} that cannot be split and must run even on a small heap. One of over half
+     * the budget waits for that half, which no other such step can have, and is then charged in full.
      */
     public Reservation reserveStep(Object user, String purpose, long byteCount, Duration timeout) {
+        checkStepFitsHeap(purpose, byteCount);
         Reservation reservation = openStepReservation(user, purpose);
-        reservation.resize(Math.min(byteCount, getMaxStepBytes()), timeout);
+        reservation.resize(Math.min(byteCount, capacityBytes / 2), timeout);
+        reservation.forceResize(byteCount);
         return reservation;
+    }
+
+    /** Throws {@code LIMIT_EXCEEDED} if {@code byteCount} exceeds three quarters of the heap that this budget is for. */
+    public void checkStepFitsHeap(String purpose, long byteCount) {
+        long maxBytes = HEAP_DIVISOR * capacityBytes / 4 * 3;
+        if (byteCount > maxBytes) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "%s needs %d MiB, over the limit of %d MiB for one step, which is three quarters of a worker's heap; give the workers a larger heap"
+                            .formatted(purpose, Math.ceilDiv(byteCount, MIB), maxBytes / MIB));
+        }
     }
 
     /** Returns the size of a step that has room while half of the budget is held by others. */

@@ -89,6 +89,20 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void largeStepIsChargedInFullAndRunsAlone() {
+        Reservation large = budget.reserveStep("ann", "a pass", 100 * MIB, Duration.ZERO);
+        assertThat(budget.getReservedBytes()).isEqualTo(100 * MIB);
+        CompletableFuture<Reservation> next = startWaitingStep(50 * MIB);
+
+        large.close();
+
+        assertThat(next.join().getByteCount()).isEqualTo(50 * MIB);
+        assertThatThrownBy(() -> budget.reserveStep("ann", "a pass", 136 * MIB, LONG_TIMEOUT))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+                .hasMessageContaining("needs 136 MiB, over the limit of 135 MiB");
+    }
+
+    @Test
     void stepThatWaitsForASessionDelaysNoOtherStep() {
         Reservation cursor = budget.reserveBytes("ann", "a scan", 50 * MIB, Duration.ZERO);
         CompletableFuture<Reservation> large = startWaitingStep(30 * MIB);

@@ -33,6 +33,19 @@ public final class RpcServer implements AutoCloseable {
         return start(bindHost, port, tls, services, Map.of());
     }
 
+    /**
+     * Also pings a caller that has sent nothing for {@code keepAliveInterval}, and closes its connection after as long again. Nothing else discards the
+     * responses that are queued for a paused process.
+     */
+    public static RpcServer startWithKeepAlive(
+            String bindHost,
+            int port,
+            @Nullable TlsFiles tls,
+            List<? extends BindableService> services,
+            Duration keepAliveInterval) {
+        return start(bindHost, port, tls, services, Map.of(), Transport.VIRTUAL_THREADS, keepAliveInterval);
+    }
+
     /** Runs the methods in {@code executorsByMethod}, by full name, without any virtual thread. */
     public static RpcServer start(
             String bindHost,
@@ -51,6 +64,17 @@ public final class RpcServer implements AutoCloseable {
             List<? extends BindableService> services,
             Map<String, Executor> executorsByMethod,
             Executor defaultExecutor) {
+        return start(bindHost, port, tls, services, executorsByMethod, defaultExecutor, null);
+    }
+
+    private static RpcServer start(
+            String bindHost,
+            int port,
+            @Nullable TlsFiles tls,
+            List<? extends BindableService> services,
+            Map<String, Executor> executorsByMethod,
+            Executor defaultExecutor,
+            @Nullable Duration keepAliveInterval) {
         UnaryDispatcher dispatcher =
                 new UnaryDispatcher(method -> executorsByMethod.getOrDefault(method, defaultExecutor));
         try {
@@ -66,6 +90,10 @@ public final class RpcServer implements AutoCloseable {
                     .flowControlWindow(Transport.FLOW_CONTROL_WINDOW_BYTES)
                     .permitKeepAliveTime(1, TimeUnit.SECONDS)
                     .permitKeepAliveWithoutCalls(true);
+            if (keepAliveInterval != null) {
+                builder.keepAliveTime(keepAliveInterval.toNanos(), TimeUnit.NANOSECONDS)
+                        .keepAliveTimeout(keepAliveInterval.toNanos(), TimeUnit.NANOSECONDS);
+            }
             services.forEach(builder::addService);
             return new RpcServer(builder.build().start());
         } catch (IOException | GeneralSecurityException e) {

@@ -1,5 +1,6 @@
 package io.arimadb.rpc;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,19 @@ class RpcServerTest {
         assertThatThrownBy(() -> BlockServiceGrpc.newBlockingStub(getChannel())
                         .readBlock(BlockIdMessage.newBuilder().setSequence(1).build()))
                 .hasMessageContaining("a planted failure");
+    }
+
+    @Test
+    void callerThatAnswersNoPingIsDisconnected() throws IOException {
+        try (RpcServer pinging = RpcServer.startWithKeepAlive(HOST, 0, null, List.of(), Duration.ofMillis(100));
+                Socket caller = new Socket(HOST, pinging.getPort())) {
+            caller.setSoTimeout(60_000);
+            // The connection preface of HTTP/2, and an empty SETTINGS frame.
+            caller.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
+            caller.getOutputStream().write(new byte[] {0, 0, 0, 4, 0, 0, 0, 0, 0});
+
+            assertThat(caller.getInputStream().readAllBytes()).isNotEmpty();
+        }
     }
 
     @Test

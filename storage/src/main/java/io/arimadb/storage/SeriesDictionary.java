@@ -7,10 +7,13 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids of a table's series, each at its <em>ordinal</em>. Immutable and append-only: a series keeps its ordinal for the
@@ -91,13 +94,25 @@ public final class SeriesDictionary {
         return findSegment(ordinal).copyId(ordinal);
     }
 
-    /** Returns all ordinals in the order of their ids, which does not depend on the order of loading. */
-    public int[] sortOrdinalsById() {
-        return IntStream.range(0, size())
-                .boxed()
-                .sorted((first, second) -> Arrays.compareUnsigned(getEncodedId(first), getEncodedId(second)))
-                .mapToInt(Integer::intValue)
-                .toArray();
+    /**
+     * Returns all ordinals in the order of their ids, which does not depend on the order of loading. It merges the sorted segments, which
+     * all callers share, so a stream takes no memory for each id.
+     */
+    public IntStream streamOrdinalsById() {
+        PriorityQueue<SortedCursor> cursors = new PriorityQueue<>(
+                (first, second) -> first.segment.compareIds(first.getIndex(), second.segment, second.getIndex()));
+        segments.stream()
+                .filter(segment -> segment.size() > 0)
+                .map(SortedCursor::new)
+                .forEach(cursors::add);
+        return IntStream.range(0, size()).map(_ -> {
+            SortedCursor cursor = cursors.remove();
+            int ordinal = cursor.segment.firstOrdinal + cursor.getIndex();
+            if (++cursor.position < cursor.sortedIndexes.length) {
+                cursors.add(cursor);
+            }
+            return ordinal;
+        });
     }
 
     /** Returns a dictionary with {@code encodedIds}, which are distinct. Those that are new get the next ordinals. */
@@ -155,6 +170,21 @@ public final class SeriesDictionary {
         return segments.get(index);
     }
 
+    private static final class SortedCursor {
+        final Segment segment;
+        final int[] sortedIndexes;
+        int position;
+
+        SortedCursor(Segment segment) {
+            this.segment = segment;
+            sortedIndexes = segment.getSortedIndexes();
+        }
+
+        int getIndex() {
+            return sortedIndexes[position];
+        }
+    }
+
     /** The ids of consecutive ordinals, with an open-addressing hash table. It equals only itself. */
     public static final class Segment {
         final int firstOrdinal;
@@ -163,6 +193,9 @@ public final class SeriesDictionary {
         final int[] offsets;
         /** An index into {@code offsets} plus 1, or 0 for a free slot. At least half are free. */
         final int[] slots;
+
+        /** Lives only while a stream of ordinals uses it. It is at most half as large as {@code slots}. */
+        private WeakReference<int @Nullable []> sortedIndexes = new WeakReference<>(null);
 
         Segment(int firstOrdinal, List<Segment> parts, List<byte[]> addedIds) {
             this.firstOrdinal = firstOrdinal;
@@ -219,6 +252,44 @@ public final class SeriesDictionary {
                 }
             }
             return NOT_FOUND;
+        }
+
+        /** Returns the indexes into {@code offsets} in the order of their ids. */
+        synchronized int[] getSortedIndexes() {
+            int[] indexes = sortedIndexes.get();
+            if (indexes == null) {
+                indexes = IntStream.range(0, size()).toArray();
+                sortIndexes(indexes, 0, size(), new int[size() / 2]);
+                sortedIndexes = new WeakReference<>(indexes);
+            }
+            return indexes;
+        }
+
+        int compareIds(int index, Segment other, int otherIndex) {
+            return Arrays.compareUnsigned(
+                    bytes,
+                    offsets[index],
+                    offsets[index + 1],
+                    other.bytes,
+                    other.offsets[otherIndex],
+                    other.offsets[otherIndex + 1]);
+        }
+
+        /** A merge sort, since the JDK sorts only boxed integers with a comparator. It takes linear time for sorted ids. */
+        private void sortIndexes(int[] indexes, int start, int end, int[] buffer) {
+            int middle = (start + end) >>> 1;
+            if (middle == start) {
+                return;
+            }
+            sortIndexes(indexes, start, middle, buffer);
+            sortIndexes(indexes, middle, end, buffer);
+            if (compareIds(indexes[middle - 1], this, indexes[middle]) > 0) {
+                System.arraycopy(indexes, start, buffer, 0, middle - start);
+                for (int left = 0, right = middle, target = start; target < right; target++) {
+                    boolean takesRight = right < end && compareIds(indexes[right], this, buffer[left]) < 0;
+                    indexes[target] = takesRight ? indexes[right++] : buffer[left++];
+                }
+            }
         }
 
         private void putId(int index, byte[] id) {

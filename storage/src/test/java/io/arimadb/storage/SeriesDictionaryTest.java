@@ -3,10 +3,13 @@ package io.arimadb.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,8 +43,36 @@ class SeriesDictionaryTest {
     void sortsIntegersByValue() {
         SeriesDictionary series = addIds(SeriesDictionary.EMPTY, List.of(256L, Long.MIN_VALUE, 3L, -1L));
 
-        assertThat(series.sortOrdinalsById()).containsExactly(1, 3, 2, 0);
+        assertThat(series.streamOrdinalsById()).containsExactly(1, 3, 2, 0);
         assertThat(series.getId(3, ColumnType.BIGINT)).isEqualTo(-1L);
+    }
+
+    @Test
+    void sortsTheIdsOfAllSegments() {
+        List<Long> ids = new Random(1).longs(5000).boxed().toList();
+        SeriesDictionary series = SeriesDictionary.EMPTY;
+        for (List<Long> part : Lists.partition(ids, 333)) {
+            series = addIds(series, part);
+        }
+
+        assertThat(series.getSegments()).hasSizeGreaterThan(1);
+        assertThat(series.streamOrdinalsById().mapToObj(ids::get))
+                .isEqualTo(ids.stream().sorted().toList());
+    }
+
+    @Test
+    void concurrentSortsShareTheirMemory() {
+        int idCount = 200_000;
+        SeriesDictionary series = addIds(
+                SeriesDictionary.EMPTY, new Random(1).longs(idCount).boxed().toList());
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        IntStream firstStream = series.streamOrdinalsById();
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        long sum = series.streamOrdinalsById().asLongStream().sum();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(2L * idCount);
+        assertThat(firstStream.asLongStream().sum()).isEqualTo(sum).isEqualTo(idCount * (idCount - 1L) / 2);
     }
 
     @Test

@@ -41,6 +41,8 @@ import java.util.stream.IntStream;
 
 /** One worker process: a machine's segments, with their blocks and chunks. */
 public final class Worker implements AutoCloseable {
+    /** Longer than a client's, so that a connection with calls gets no second ping. */
+    private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(15);
 
     private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -114,11 +116,12 @@ public final class Worker implements AutoCloseable {
                 new BlockService(
                         blocks, membership::getDiskId, peers, executor, memoryBudget, chunkService::tryReadBlock),
                 () -> ServerInterceptors.intercept(chunkService, activity));
-        server = RpcServer.start(
+        server = RpcServer.startWithKeepAlive(
                 config.bindAddress().host(),
                 config.bindAddress().port(),
                 config.tls(),
-                WorkerIdCheck.interceptServices(membership::getWorkerId, membership::getClusterId, services));
+                WorkerIdCheck.interceptServices(membership::getWorkerId, membership::getClusterId, services),
+                KEEPALIVE_INTERVAL);
         membership.joinCluster(config.coordinators());
         // Workers on loopback share one machine and often serve only short series, so they warm up on demand.
         boolean isLoopback = new InetSocketAddress(config.bindAddress().host(), 0)

@@ -15,6 +15,7 @@ import io.arimadb.rpc.bulk.BulkClient;
 import io.arimadb.rpc.bulk.BulkServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -95,6 +96,29 @@ class BulkTransportTest {
     }
 
     @Test
+    void responseToAReceiverThatStopsReadingEnds() throws Exception {
+        TlsFiles tls = createCertificates("own");
+        CompletableFuture<IOException> writeFailure = new CompletableFuture<>();
+        server = new BulkServer(new NodeAddress(HOST, 0), tls, () -> WORKER_ID, Duration.ofMillis(200), _ -> socket -> {
+            try {
+                while (true) {
+                    socket.writeBytes(ByteBuffer.allocate(1 << 20));
+                }
+            } catch (IOException e) {
+                writeFailure.complete(e);
+                throw e;
+            }
+        });
+        closer.register(server::close);
+        BulkClient client = createClient(tls);
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> client.tryCall(WORKER_ID, new byte[0], _ -> Blocking.await(writeFailure))
+                        .filter(ClosedChannelException.class::isInstance)
+                        .isPresent());
+    }
+
+    @Test
     void callForAnotherWorkerIsNotServed() throws Exception {
         TlsFiles tls = createCertificates("own");
         startServer(tls, WORKER_ID + 1);
@@ -128,7 +152,7 @@ class BulkTransportTest {
     }
 
     private void startServer(TlsFiles tls, int workerId) {
-        server = new BulkServer(new NodeAddress(HOST, 0), tls, () -> workerId, request -> {
+        server = new BulkServer(new NodeAddress(HOST, 0), tls, () -> workerId, Duration.ofMinutes(2), request -> {
             servedCount.incrementAndGet();
             if (Arrays.equals(request, FAILING)) {
                 throw new ArimadbException(ErrorCode.UNAVAILABLE, "the block is missing");

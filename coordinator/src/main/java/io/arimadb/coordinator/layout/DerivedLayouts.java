@@ -89,7 +89,7 @@ final class DerivedLayouts {
             SeriesContext context, SeriesRequest request, RowOptionsMessage options, int chunkRows) {
         TableSnapshot table = context.getSnapshot();
         SeriesSelection selection = request.key().selection();
-        int[] ordinals = selection.listOrdinalsById(table);
+        int[] ordinals = selection.streamOrdinalsById(table).toArray();
         DerivedChunk template = createTemplate(table)
                 .setTimes(BlockMessages.toMessage(new KeyRange(options.getFirstTime(), options.getLastTime())))
                 .setColumns(SeriesSchemas.toMessage(table.schema(), request.valueColumnIndex()))

@@ -83,13 +83,18 @@ public record SeriesSelection(
                         .toArray();
     }
 
-    /** As {@link #listOrdinals}, in the order of their ids. */
+    /** As {@link #listOrdinals}, in the order of their ids. Without {@code ids}, it takes no memory for each series. */
+    public IntStream streamOrdinalsById(TableSnapshot table) {
+        return ids == null
+                ? table.series().streamOrdinalsById().filter(ordinal -> ordinal < ordinalLimit)
+                : Arrays.stream(listOrdinals(table))
+                        .mapToObj(ordinal -> Map.entry(table.series().getEncodedId(ordinal), ordinal))
+                        .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
+                        .mapToInt(Map.Entry::getValue);
+    }
+
     public int[] listOrdinalsById(TableSnapshot table) {
-        return Arrays.stream(listOrdinals(table))
-                .mapToObj(ordinal -> Map.entry(table.series().getEncodedId(ordinal), ordinal))
-                .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
-                .mapToInt(Map.Entry::getValue)
-                .toArray();
+        return streamOrdinalsById(table).toArray();
     }
 
     /** Selects the series at {@code ordinal} alone. */

@@ -44,6 +44,12 @@ final class BlockQueue {
         return first;
     }
 
+    /** As {@link #remove()}. The scans that start from now on have first pages of {@code pageBytes}. */
+    BlockScan remove(int pageBytes) {
+        firstPageBytes = pageBytes;
+        return remove();
+    }
+
     void suspend() {
         started.forEach(scan -> scan.suspend(0));
     }

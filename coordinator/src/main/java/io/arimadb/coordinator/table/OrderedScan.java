@@ -28,6 +28,9 @@ final class OrderedScan implements PagedScan {
     private static final int PAGE_GROWTH_FACTOR = 4;
     private static final int BATCH_BYTES = 256 << 10;
 
+    /** The first pages of the unreached blocks take at most this fraction of the memory for prefetched pages. */
+    private static final int FIRST_PAGE_MEMORY_DIVISOR = 4;
+
     private final KeyRange range;
     private final boolean isDescending;
     /** Pages have the requested columns, then the keys unless one of them has those. */
@@ -42,6 +45,7 @@ final class OrderedScan implements PagedScan {
     private final Deque<BlockScan> suspendedBlocks = new ArrayDeque<>();
 
     private int bufferBytes;
+    private int firstPageBytes;
     private long remainingLimit;
 
     OrderedScan(TableReader reader, ScanRequest request, BlockScan.Permits permits) {
@@ -76,6 +80,7 @@ final class OrderedScan implements PagedScan {
     @Override
     public void resume(int pageDivisor) {
         bufferBytes = MAX_MEMORY_BYTES / 2 / pageDivisor;
+        firstPageBytes = FIRST_PAGE_BYTES;
         suspendedBlocks.forEach(scan -> scan.prefetchPage(FIRST_PAGE_BYTES));
         unreachedBlocks.resume(FIRST_PAGE_BYTES);
     }
@@ -106,7 +111,16 @@ final class OrderedScan implements PagedScan {
     /** Adds every block that could hold the next row, and returns whether there is a next row. */
     private boolean addReachedBlocks() {
         while (unreachedBlocks.peek() != null && (heads.isEmpty() || getUnreachedRank() < heads.element().rank)) {
-            addNextPage(unreachedBlocks.remove(), FIRST_PAGE_BYTES);
+            // Blocks that do not overlap are read one at a time, so each later page of theirs is a sequential round
+            // trip.
+            firstPageBytes = heads.isEmpty()
+                    ? Math.max(
+                            FIRST_PAGE_BYTES,
+                            Math.min(
+                                    PAGE_GROWTH_FACTOR * firstPageBytes,
+                                    bufferBytes / FIRST_PAGE_MEMORY_DIVISOR / BlockQueue.MAX_PREFETCH_COUNT))
+                    : FIRST_PAGE_BYTES;
+            addNextPage(unreachedBlocks.remove(firstPageBytes), firstPageBytes);
         }
         return !heads.isEmpty();
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -48,21 +49,10 @@ class TableReaderTest {
                     .mapToObj(index -> new KeyRange(5 * index, 5 * index))
                     .toList());
             TestTables.runTransaction(cluster, transaction -> transaction.deleteRanges(tableName, deleted));
-            CatalogState state = cluster.catalog.read();
             AtomicInteger sentCount = new AtomicInteger();
             try (RpcChannels channels = new RpcChannels(null)) {
-                WorkerDirectory workers = new WorkerDirectory(
-                        address -> ClientInterceptors.intercept(channels.getChannel(address), createCounter(sentCount)),
-                        SystemClock.INSTANCE,
-                        new Random(0),
-                        Thread::startVirtualThread);
-                workers.update(cluster.client.directory().getAddresses());
-                TableReader reader = new TableReader(
-                        state.getTable(tableName),
-                        KeyRangeSet.ALL,
-                        new BlockClient(workers, cluster.membership),
-                        state::getReplicas,
-                        cluster.catalog::read);
+                TableReader reader = openReader(
+                        cluster, channels, tableName, createCounter(sentCount, ScanBlockRequest::hasTombstones));
                 ScanRequest request = new ScanRequest(
                         tableName, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.ASCENDING, ScanRequest.NO_LIMIT);
 
@@ -89,8 +79,60 @@ class TableReaderTest {
         }
     }
 
-    /** Counts the scan requests that carry tombstones. */
-    private static ClientInterceptor createCounter(AtomicInteger sentCount) {
+    /** A later page of such a block is a round trip that nothing overlaps. */
+    @Test
+    void orderedScanOfSmallDisjointBlocksReadsMostInOnePage(@TempDir Path directory) throws IOException {
+        int blockCount = 60;
+        int rowsPerBlock = 2000;
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+                RpcChannels channels = new RpcChannels(null)) {
+            String tableName = TestTables.createTable(
+                    cluster,
+                    LongStream.range(0, blockCount)
+                            .mapToObj(index -> TestTables.createRows(
+                                    LongStream.range(index * rowsPerBlock, (index + 1) * rowsPerBlock), 1))
+                            .toArray(RowBatch[]::new));
+            AtomicInteger laterPageCount = new AtomicInteger();
+            OrderedScan scan = new OrderedScan(
+                    openReader(
+                            cluster, channels, tableName, createCounter(laterPageCount, page -> page.getOffset() > 0)),
+                    new ScanRequest(
+                            tableName, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.ASCENDING, ScanRequest.NO_LIMIT),
+                    new BlockScan.Permits(new Semaphore(8), new Semaphore(1)));
+
+            scan.resume(1);
+            long nextKey = 0;
+            for (RowBatch rows = scan.readBatch(); rows != null; rows = scan.readBatch()) {
+                assertThat(Arrays.copyOf(rows.getColumn(0).getLongs(), rows.getRowCount()))
+                        .isEqualTo(LongStream.range(nextKey, nextKey + rows.getRowCount())
+                                .toArray());
+                nextKey += rows.getRowCount();
+            }
+
+            assertThat(nextKey).isEqualTo((long) blockCount * rowsPerBlock);
+            assertThat(laterPageCount).hasValueLessThan(10);
+        }
+    }
+
+    private static TableReader openReader(
+            InProcessCluster cluster, RpcChannels channels, String tableName, ClientInterceptor interceptor) {
+        CatalogState state = cluster.catalog.read();
+        WorkerDirectory workers = new WorkerDirectory(
+                address -> ClientInterceptors.intercept(channels.getChannel(address), interceptor),
+                SystemClock.INSTANCE,
+                new Random(0),
+                Thread::startVirtualThread);
+        workers.update(cluster.client.directory().getAddresses());
+        return new TableReader(
+                state.getTable(tableName),
+                KeyRangeSet.ALL,
+                new BlockClient(workers, cluster.membership),
+                state::getReplicas,
+                cluster.catalog::read);
+    }
+
+    /** Counts the scan requests that pass {@code filter}. */
+    private static ClientInterceptor createCounter(AtomicInteger sentCount, Predicate<ScanBlockRequest> filter) {
         return new ClientInterceptor() {
             @Override
             public <Q, R> ClientCall<Q, R> interceptCall(
@@ -98,7 +140,7 @@ class TableReaderTest {
                 return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
                     @Override
                     public void sendMessage(Q message) {
-                        sentCount.addAndGet(((ScanBlockRequest) message).hasTombstones() ? 1 : 0);
+                        sentCount.addAndGet(filter.test((ScanBlockRequest) message) ? 1 : 0);
                         super.sendMessage(message);
                     }
                 };

@@ -42,6 +42,7 @@ public final class BulkServer implements AutoCloseable {
     private final SslContext context;
     private final ServerSocketChannel listener;
     private final IntSupplier ownWorkerId;
+    private final Duration writeTimeout;
     private final Handler handler;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -56,8 +57,14 @@ public final class BulkServer implements AutoCloseable {
         void writeTo(TlsSocket socket) throws IOException;
     }
 
-    /** Listens on {@code address}, at any free port if its port is 0. */
-    public BulkServer(NodeAddress address, TlsFiles tls, IntSupplier ownWorkerId, Handler handler) {
+    /**
+     * Listens on {@code address}, at any free port if its port is 0.
+     *
+     * @param writeTimeout closes the connection of a receiver that reads nothing for that long, which ends its response
+     */
+    public BulkServer(
+            NodeAddress address, TlsFiles tls, IntSupplier ownWorkerId, Duration writeTimeout, Handler handler) {
+        this.writeTimeout = writeTimeout;
         this.ownWorkerId = ownWorkerId;
         this.handler = handler;
         try {
@@ -109,7 +116,6 @@ public final class BulkServer implements AutoCloseable {
             socket.runHandshake();
             while (socket.readInt() == ownWorkerId.getAsInt()) {
                 serveCall(socket, socket.readField());
-                socket.flush();
             }
         } catch (IOException e) {
             LOGGER.debug("A bulk connection has ended: {}", e.toString());
@@ -121,11 +127,15 @@ public final class BulkServer implements AutoCloseable {
         try {
             response = handler.computeResponse(request);
         } catch (ArimadbException e) {
-            socket.writeField(e.getCode().name().getBytes(UTF_8));
-            socket.writeField(String.valueOf(e.getMessage()).getBytes(UTF_8));
+            socket.runWrites(writeTimeout, () -> {
+                socket.writeField(e.getCode().name().getBytes(UTF_8));
+                socket.writeField(String.valueOf(e.getMessage()).getBytes(UTF_8));
+            });
             return;
         }
-        socket.writeInt(0);
-        response.writeTo(socket);
+        socket.runWrites(writeTimeout, () -> {
+            socket.writeInt(0);
+            response.writeTo(socket);
+        });
     }
 }

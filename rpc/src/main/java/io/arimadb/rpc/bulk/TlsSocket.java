@@ -10,6 +10,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
@@ -38,6 +39,12 @@ public final class TlsSocket implements Closeable {
     private final ByteBuffer decrypted = ByteBuffer.allocateDirect(PACKET_BYTES).flip();
     private final ByteBuffer unencrypted = ByteBuffer.allocateDirect(RECORD_BYTES);
     private final ByteBuffer unsent;
+    private volatile long lastWriteNanos;
+
+    /** A sequence of operations on the socket. */
+    interface Operation {
+        void run() throws IOException;
+    }
 
     TlsSocket(SocketChannel channel, SSLEngine engine) {
         this.channel = channel;
@@ -49,16 +56,34 @@ public final class TlsSocket implements Closeable {
 
     /** Closes the socket if the peer has not authenticated within {@link #HANDSHAKE_TIMEOUT}. */
     void runHandshake() throws IOException {
+        long startNanos = System.nanoTime();
+        runWithWatchdog(HANDSHAKE_TIMEOUT, () -> startNanos, this::exchangeKeys);
+    }
+
+    /** Runs {@code writer} and flushes. Closes the socket if the peer accepts no batch of records for {@code timeout}. */
+    void runWrites(Duration timeout, Operation writer) throws IOException {
+        lastWriteNanos = System.nanoTime();
+        runWithWatchdog(timeout, () -> lastWriteNanos, () -> {
+            writer.run();
+            flush();
+        });
+    }
+
+    private void runWithWatchdog(Duration timeout, LongSupplier progressNanos, Operation operation) throws IOException {
         Thread watchdog = Thread.startVirtualThread(() -> {
             try {
-                Thread.sleep(HANDSHAKE_TIMEOUT);
+                for (Duration remaining = timeout;
+                        remaining.isPositive();
+                        remaining = timeout.minusNanos(System.nanoTime() - progressNanos.getAsLong())) {
+                    Thread.sleep(remaining);
+                }
                 channel.close();
             } catch (InterruptedException | IOException e) {
-                // The handshake has ended.
+                // The operation has ended.
             }
         });
         try {
-            exchangeKeys();
+            operation.run();
         } finally {
             watchdog.interrupt();
         }
@@ -171,6 +196,7 @@ public final class TlsSocket implements Closeable {
             channel.write(unsent);
         }
         unsent.clear();
+        lastWriteNanos = System.nanoTime();
     }
 
     private void decryptRecord() throws IOException {

@@ -12,7 +12,6 @@ import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.sql.query.relation.StatementScope;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -61,7 +60,10 @@ record MergedFitModels(ReadView view, TableSnapshot table, FitRow fit, StoredSer
 
     @Override
     public Stream<SeriesAnalyses.Model> scanModels() {
-        return Arrays.stream(fit.request().series().selection().listOrdinalsById(table))
+        return fit.request()
+                .series()
+                .selection()
+                .streamOrdinalsById(table)
                 .mapToObj(ordinal -> new SeriesAnalyses.Model(SeriesSelection.getId(table, ordinal), model));
     }
 }

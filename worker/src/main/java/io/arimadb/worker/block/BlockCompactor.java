@@ -66,8 +66,10 @@ final class BlockCompactor {
     }
 
     WrittenBlock compactBlocks(CompactBlocksRequest request) {
+        // This is only the initial size of a reservation that grows with each allocation.
+        long initialBytes = Math.min(MAX_HEAP_BYTES, budget.getMaxStepBytes());
         MemoryBudget.Reservation reservation =
-                budget.reserveStep("(compaction)", "a compaction", MAX_HEAP_BYTES, QUEUE_TIMEOUT);
+                budget.reserveStep("(compaction)", "a compaction", initialBytes, QUEUE_TIMEOUT);
         try (var memory = new RewriteMemory(budget, reservation)) {
             List<Block> sources = request.getSourcesList().stream()
                     .map(source -> openSource(source, memory))

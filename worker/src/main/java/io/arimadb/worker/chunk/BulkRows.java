@@ -18,6 +18,7 @@ import io.arimadb.storage.BlockId;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -26,6 +27,9 @@ import java.util.function.IntSupplier;
 /** Both ends of {@code FetchRows} on the bulk transport. A response is the length and the slices of each range, or of one whole block. Thread-safe. */
 public final class BulkRows implements AutoCloseable {
     private static final String COPY_QUEUE_KEY = "(copies)";
+
+    /** Frees the memory of a response to a paused worker, which repeats its call through gRPC when it resumes. */
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
     private final BlockSliceReader sliceReader;
     private final BufferPool buffers;
@@ -62,7 +66,7 @@ public final class BulkRows implements AutoCloseable {
         this.budget = budget;
         workerId = config.workerId;
         client = new BulkClient(config.tls, addressFinder);
-        server = new BulkServer(config.bindAddress, config.tls, config.workerId, this::computeResponse);
+        server = new BulkServer(config.bindAddress, config.tls, config.workerId, WRITE_TIMEOUT, this::computeResponse);
     }
 
     private static NodeAddress findBulkAddress(ChunkClient peers, int workerId) {

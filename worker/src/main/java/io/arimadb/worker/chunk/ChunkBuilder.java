@@ -3,7 +3,6 @@ package io.arimadb.worker.chunk;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
@@ -29,10 +28,8 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Builds chunks: pulls their rows from the blocks that hold them, and sorts them. */
@@ -57,9 +54,6 @@ final class ChunkBuilder {
     private final ChunkStore store;
     private final RangeExchange exchange;
     private final OverlayCache overlayCache;
-
-    /** A chunk that needs over a third of the heap leaves no room even for the fetched rows of others of its size. */
-    private final Semaphore oversizedBatchPermit = new Semaphore(1, true);
 
     ChunkBuilder(ChunkStore store, RangeExchange exchange, OverlayCache overlayCache) {
         this.overlayCache = overlayCache;
@@ -121,7 +115,7 @@ final class ChunkBuilder {
         return BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * concurrentRowCount;
     }
 
-    /** A chunk cannot be split, so its build may exceed its reservation, up to three quarters of the heap. */
+    /** A chunk cannot be split, so its build may exceed a share of the budget, up to three quarters of the heap. */
     private void checkHeapSize(PlannedChunk chunk, long extraBytesPerRow) {
         long byteCount = (BYTES_PER_FETCHED_ROW + BYTES_PER_SORTED_ROW + extraBytesPerRow) * chunk.getStoredRowCount();
         long heapBytes = MemoryBudget.HEAP_DIVISOR * exchange.budget().getCapacityBytes();
@@ -157,7 +151,7 @@ final class ChunkBuilder {
                 (localSources, slices) -> {
                     PlannedChunk chunk = batch.get(slices.rangeIndex());
                     List<OverlayCache.Overlay> overlays = inputs.overlays().get(chunk);
-                    runWithUnreservedBytes(byteCount - exchange.budget().getMaxStepBytes(), () -> {
+                    runWithWorkingMemory(byteCount - exchange.budget().getMaxStepBytes(), () -> {
                         try (Scratch scratch = Scratch.acquireForSorting()) {
                             buildChunk(chunk, localSources, slices, overlays, tombstones, scratch);
                         }
@@ -169,20 +163,17 @@ final class ChunkBuilder {
                                             .mapToLong(OverlayCache.Overlay::fetchedByteCount)
                                             .sum());
                 };
-        Supplier<Map<PlannedChunk, Long>> build = () -> RangeExchange.callWithLocalSources(
-                inputs.sources(),
-                request.getWorkerId(),
-                (local, remote) -> ImmutableMap.copyOf(
-                        exchange.processRemoteRanges(template, remote, slices -> chunkBuilder.apply(local, slices))));
         try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
-            return byteCount > exchange.budget().getMaxShareBytes()
-                    ? Blocking.callWithPermit(oversizedBatchPermit, build)
-                    : build.get();
+            return RangeExchange.callWithLocalSources(
+                    inputs.sources(),
+                    request.getWorkerId(),
+                    (local, remote) -> ImmutableMap.copyOf(exchange.processRemoteRanges(
+                            template, remote, slices -> chunkBuilder.apply(local, slices))));
         }
     }
 
-    /** Counts what a single chunk needs beyond its reservation. {@code build} may then be aborted before it stores the chunk, and repeated. */
-    private static void runWithUnreservedBytes(long byteCount, Runnable build) {
+    /** Keeps other computations from allocating beside a chunk that exceeds a step. {@code build} may then be aborted before it stores the chunk, and repeated. */
+    private static void runWithWorkingMemory(long byteCount, Runnable build) {
         if (byteCount <= 0) {
             build.run();
             return;

@@ -108,8 +108,10 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                         .orElseThrow();
         long byteCount = estimateBytes(request, ranges);
         SortRangesResponse.Builder response = SortRangesResponse.newBuilder();
-        RewriteMemory memory = new RewriteMemory(
-                exchange.budget(), exchange.reserveMemory(template, Math.max(byteCount, minReservedBytes)));
+        // This is only the initial size of a reservation that grows with each allocation.
+        long initialBytes =
+                Math.clamp(byteCount, minReservedBytes, exchange.budget().getMaxStepBytes());
+        RewriteMemory memory = new RewriteMemory(exchange.budget(), exchange.reserveMemory(template, initialBytes));
         try (memory) {
             memory.addBytes(sorterBytes);
             List<Map.Entry<EncodedBlock, Long>> results = exchange.processRanges(

@@ -23,6 +23,7 @@ final class SendQueue {
     /** Every holder ends soon, so this is a safeguard. */
     private static final Duration QUEUE_TIMEOUT = Duration.ofMinutes(10);
 
+    private final MemoryBudget workerBudget;
     private final MemoryBudget capacity;
     private final Duration sendTimeout;
 
@@ -34,6 +35,7 @@ final class SendQueue {
     /** A response is overdue after {@code sendTimeout}. */
     SendQueue(MemoryBudget workerBudget, Duration sendTimeout) {
         capacity = new MemoryBudget(workerBudget.getCapacityBytes() / BUDGET_DIVISOR);
+        this.workerBudget = workerBudget;
         this.sendTimeout = sendTimeout;
     }
 
@@ -75,13 +77,15 @@ final class SendQueue {
             return reservation.getByteCount();
         }
 
-        /** Waits until {@code byteCount} is free. A request beyond the largest share waits for an empty queue. */
+        /** Waits until {@code byteCount} is free. A request beyond the largest share waits for an empty queue, and is then charged in full. */
         void reserveBytes(long byteCount) {
+            workerBudget.checkStepFitsHeap("sending rows", byteCount);
             do {
                 reservation.close();
                 waitForOverdueResponses(receiver);
                 reservation.resize(Math.min(byteCount, capacity.getMaxShareBytes()), QUEUE_TIMEOUT);
             } while (hasOverdueResponse(receiver));
+            reservation.forceResize(byteCount);
         }
 
         /** Releases all but the {@code responseBytes} that remain until the response is written. */

@@ -1,9 +1,11 @@
 package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
@@ -71,11 +73,11 @@ class SendQueueTest {
     void receiverThatDoesNotReadBlocksNoOtherResponse() {
         SendQueue queue = new SendQueue(budget, Duration.ofMillis(10));
         SendQueue.Slot stalled = queue.openSlot("sort", "paused");
-        stalled.reserveBytes(1 << 30);
-        stalled.startSending(1 << 30);
+        stalled.reserveBytes(40 << 20);
+        stalled.startSending(40 << 20);
 
         try (SendQueue.Slot next = queue.openSlot("sort", "running")) {
-            next.reserveBytes(1 << 30);
+            next.reserveBytes(40 << 20);
 
             assertThat(stalled.getByteCount()).isZero();
         }
@@ -106,6 +108,17 @@ class SendQueueTest {
         assertThat(Blocking.waitUntilDone(next, Duration.ofMillis(500))).isFalse();
         moved.close();
         Blocking.await(next).close();
+    }
+
+    @Test
+    void responseBeyondTheQueueIsChargedInFullOrRefused() {
+        try (SendQueue.Slot slot = new SendQueue(budget, Duration.ofMinutes(1)).openSlot("sort", "receiver")) {
+            slot.reserveBytes(20 << 20);
+
+            assertThat(slot.getByteCount()).isEqualTo(20 << 20);
+            assertThatThrownBy(() -> slot.reserveBytes(49 << 20))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+        }
     }
 
     /** The queue and the second pool each have room for one such response. */

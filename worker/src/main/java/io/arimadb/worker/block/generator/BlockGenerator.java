@@ -73,11 +73,7 @@ public final class BlockGenerator {
     }
 
     private WrittenBlock writeCollectionBlock(SeriesCollection collection, int blockIndex, BlockTarget target) {
-        try (var _ = budget.reserveBytes(
-                USER,
-                "generating blocks",
-                Math.min(CollectionBlocks.MAX_HEAP_BYTES, budget.getMaxStepBytes()),
-                QUEUE_TIMEOUT)) {
+        try (var _ = budget.reserveStep(USER, "generating blocks", CollectionBlocks.MAX_HEAP_BYTES, QUEUE_TIMEOUT)) {
             BlockId id = BlockMessages.fromMessage(target.getId());
             EncodedBlock block = executor.call(USER, () -> CollectionBlocks.encodeBlock(collection, blockIndex, id));
             WrittenBlock.Builder written = writer.write(block, target).toBuilder();
@@ -122,7 +118,7 @@ public final class BlockGenerator {
                 && reservation.tryResizeInShare((long) largerCount * MAX_BLOCK_BYTE_COUNT)) {
             return largerCount;
         }
-        reservation.resize(Math.min((long) stepCount * MAX_BLOCK_BYTE_COUNT, budget.getMaxStepBytes()), QUEUE_TIMEOUT);
+        reservation.resize((long) stepCount * MAX_BLOCK_BYTE_COUNT, QUEUE_TIMEOUT);
         return stepCount;
     }
 
