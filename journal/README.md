@@ -84,6 +84,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Pooled fits](pooled-fits.md)
 - [Merged series on a cluster: owners and their copies](series-copies.md)
 - [A million series](million-series.md)
+- [The nightly forecast](nightly-forecast.md)
 
 ## Storage and replication
 

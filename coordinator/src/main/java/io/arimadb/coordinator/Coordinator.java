@@ -94,10 +94,12 @@ public final class Coordinator implements AutoCloseable {
                             memoryBudget),
                     shortSearches,
                     config.fitWaitTimeout(),
-                    new CrashHistory(config.dataDirectory()));
+                    new CrashHistory(config.dataDirectory()),
+                    memoryBudget);
             SeriesBatches batches = new SeriesBatches(chunkCluster, memoryBudget);
             seriesSearches = new SeriesSearches(batches, fits, config.fitWaitTimeout());
-            seriesAnalyses = new SeriesAnalyses(batches, fits, config.fitWaitTimeout());
+            seriesAnalyses =
+                    new SeriesAnalyses(batches, fits, config.fitWaitTimeout(), tables.getReclaimer(), dataDirectory);
             services.addAll(fits.getRpcServices());
             closeActions.push(fits::stopDriver);
             closeActions.push(new ClusterMetrics(catalog, membership, maintenance, fits::getAssignerStatus)::close);

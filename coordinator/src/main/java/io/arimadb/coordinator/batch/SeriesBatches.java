@@ -2,6 +2,9 @@ package io.arimadb.coordinator.batch;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.arimadb.common.IdleMemoryReclaimer;
+import io.arimadb.common.Memo;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -24,12 +27,14 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +53,7 @@ public final class SeriesBatches {
     private static final int TASKS_PER_CORE = 2;
 
     private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
+    private static final String PURPOSE = "the results of series";
 
     private final ChunkCluster cluster;
     private final MemoryBudget budget;
@@ -59,23 +65,36 @@ public final class SeriesBatches {
      * @param resultBytesPerSeries estimates the heap of a result, and of what the caller makes of it
      * @param targetReserver null unless the template has an output, whose block it places for the worker with the given id
      * @param peerTimes those of its finished tasks
+     * @param broadcast that of the template's regressor table, from its first task on
      */
     public record Operation(
             SeriesContext context,
             SeriesBatchRequest template,
             long resultBytesPerSeries,
             @Nullable IntFunction<BlockTarget> targetReserver,
-            PeerTimes peerTimes) {
+            PeerTimes peerTimes,
+            Memo<RegressorBroadcast> broadcast) {
         public Operation(
                 SeriesContext context,
                 SeriesBatchRequest template,
                 long resultBytesPerSeries,
                 @Nullable IntFunction<BlockTarget> targetReserver) {
-            this(context, template, resultBytesPerSeries, targetReserver, new PeerTimes());
+            this(context, template, resultBytesPerSeries, targetReserver, new PeerTimes(), new Memo<>());
         }
 
         public Operation(SeriesContext context, SeriesBatchRequest template, long resultBytesPerSeries) {
             this(context, template, resultBytesPerSeries, null);
+        }
+
+        /** See {@link SeriesBatchRequest#getMaxElementCount}. */
+        public Operation withMaxElementCount(long count) {
+            return new Operation(
+                    context,
+                    template.toBuilder().setMaxElementCount(count).build(),
+                    resultBytesPerSeries,
+                    targetReserver,
+                    peerTimes,
+                    broadcast);
         }
     }
 
@@ -94,7 +113,7 @@ public final class SeriesBatches {
 
     /** Returns whether all workers accept the {@linkplain SeriesKeys#listCorners corners} of series and times in place of their key ranges. */
     public boolean usesCorners() {
-        return cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.THIRD);
+        return isAtThirdVersion();
     }
 
     /** Returns how many series a task takes, so that all cores get several tasks. */
@@ -108,23 +127,41 @@ public final class SeriesBatches {
     }
 
     /**
-     * Applies {@code task}, which calls {@link #runBatch}, to several of {@code batches} at once. The stream holds their memory until it
-     * is closed.
+     * Applies {@code task}, which calls {@link #runBatch}, to several of {@code batches} at once, in no particular order. The caller has reserved
+     * {@code maxTaskCount} tasks until it closes the stream.
      */
-    public <B, T> Stream<T> mapBatches(
-            Operation operation, Iterator<B> batches, boolean isOrdered, Function<B, T> task) {
-        long taskBytes = operation.targetReserver == null
-                ? operation.resultBytesPerSeries * chooseBatchSize(operation)
-                : BYTES_PER_WRITING_TASK;
-        int concurrency = Math.clamp(budget.getMaxStepBytes() / 2 / taskBytes, 1, countTaskSlots());
-        MemoryBudget.Reservation reservation = budget.reserveBytes(
-                operation.context.getOwner(),
-                "the results of series",
-                Math.min(concurrency * taskBytes, budget.getMaxStepBytes()),
-                MEMORY_TIMEOUT);
-        return TaskStream.<T>open(
-                        Iterators.transform(batches, batch -> () -> task.apply(batch)), concurrency, isOrdered)
-                .onClose(reservation::close);
+    public <B, T> Stream<T> mapBatches(Iterator<B> batches, int maxTaskCount, Function<B, T> task) {
+        return TaskStream.open(Iterators.transform(batches, batch -> () -> task.apply(batch)), maxTaskCount);
+    }
+
+    /** Returns how many tasks of {@code taskBytes} one operation runs at once. */
+    public int chooseConcurrency(long taskBytes) {
+        return Math.clamp(budget.getMaxStepBytes() / 2 / taskBytes, 1, countTaskSlots());
+    }
+
+    /**
+     * Returns the results of {@code job} in the order of {@code inputs}, for a consumer that may become idle. The stream must be closed.
+     *
+     * @param reclaimer has an idle stream return its memory
+     * @param spillDirectory receives the inputs that an idle stream has read ahead
+     */
+    public <I, T> Stream<T> mapInOrder(
+            SeriesContext context,
+            Iterator<I> inputs,
+            BatchJob<I, T> job,
+            BatchJob.TaskSize taskSize,
+            IdleMemoryReclaimer reclaimer,
+            Path spillDirectory) {
+        BatchWindow<I, T> window = new BatchWindow<>(
+                job,
+                inputs,
+                taskSize,
+                ordinal -> listHolders(context.getSnapshot(), ordinal),
+                listTaskSlots(),
+                budget.openReservation(context.getOwner(), PURPOSE),
+                reclaimer,
+                spillDirectory);
+        return Streams.stream(window).onClose(window::close);
     }
 
     /** Runs {@code operation} on {@code ordinals}, and applies {@code mapper} to each task's response, in no particular order and from many threads. */
@@ -138,16 +175,25 @@ public final class SeriesBatches {
                 groupOrdinals(table, ordinals, chooseBatchSize(operation)),
                 group -> listHolders(table, group.get(group.size() / 2)),
                 listTaskSlots());
-        return mapBatches(operation, queue, false, batch -> {
-            try {
-                return mapper.apply(runTask(
-                        operation,
-                        batch.ordinals().stream().map(itemFactory::apply).toList(),
-                        batch.workerId()));
-            } finally {
-                queue.releaseSlot(batch);
-            }
-        });
+        long taskBytes = operation.targetReserver == null
+                ? operation.resultBytesPerSeries * chooseBatchSize(operation)
+                : BYTES_PER_WRITING_TASK;
+        int concurrency = chooseConcurrency(taskBytes);
+        MemoryBudget.Reservation reservation =
+                budget.reserveBytes(operation.context.getOwner(), PURPOSE, concurrency * taskBytes, MEMORY_TIMEOUT);
+        return mapBatches(queue, concurrency, batch -> {
+                    try {
+                        return mapper.apply(runTask(
+                                operation,
+                                batch.ordinals().stream()
+                                        .map(itemFactory::apply)
+                                        .toList(),
+                                batch.workerId()));
+                    } finally {
+                        queue.releaseSlot(batch);
+                    }
+                })
+                .onClose(reservation::close);
     }
 
     /** Returns the replicas of the {@linkplain SeriesBlockIndex#findMainBlock main block} of {@code ordinal}, or none. */
@@ -206,13 +252,27 @@ public final class SeriesBatches {
                 .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec()))
                 .addAllItems(items)
                 .build();
-        return workers.runTask(task, (stub, rows) -> {
+        Function<RowSource, SeriesBatchRequest.Builder> requestFactory = rows -> {
             SeriesBatchRequest.Builder attempt = request.toBuilder().setRows(rows);
             if (operation.targetReserver != null) {
                 attempt.getOutputBuilder().setTarget(operation.targetReserver.apply(rows.getWorkerId()));
             }
-            return stub.runBatch(attempt.build());
-        });
+            return attempt;
+        };
+        Supplier<SeriesBatchResponse> plainCall = () -> workers.runTask(
+                task, (stub, rows) -> stub.runBatch(requestFactory.apply(rows).build()));
+        if (!request.hasRegressorTable()) {
+            return plainCall.get();
+        }
+        RegressorBroadcast broadcast = operation.broadcast.get(
+                () -> new RegressorBroadcast(request.getRegressorTable(), budget, operation.context.getOwner()));
+        return isAtThirdVersion()
+                ? workers.runTask(task, (stub, rows) -> broadcast.startCall(stub, requestFactory.apply(rows)))
+                : broadcast.callWithRequestMemory(plainCall);
+    }
+
+    private boolean isAtThirdVersion() {
+        return cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.THIRD);
     }
 
     private int countTaskSlots() {

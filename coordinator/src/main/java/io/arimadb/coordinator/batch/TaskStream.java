@@ -19,19 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class TaskStream<T> extends AbstractIterator<T> implements AutoCloseable {
     private final Iterator<Supplier<T>> tasks;
     private final int concurrency;
-    private final boolean isOrdered;
     private final Queue<Future<T>> startedTasks = new ArrayDeque<>();
     private final BlockingQueue<Future<T>> finishedTasks = new LinkedBlockingQueue<>();
 
-    private TaskStream(Iterator<Supplier<T>> tasks, int concurrency, boolean isOrdered) {
+    private TaskStream(Iterator<Supplier<T>> tasks, int concurrency) {
         this.tasks = tasks;
         this.concurrency = concurrency;
-        this.isOrdered = isOrdered;
     }
 
-    /** Closing the stream interrupts the running tasks. Unless {@code isOrdered}, a slow task delays no other. */
-    static <T> Stream<T> open(Iterator<Supplier<T>> tasks, int concurrency, boolean isOrdered) {
-        TaskStream<T> results = new TaskStream<>(tasks, concurrency, isOrdered);
+    /** Closing the stream interrupts the running tasks. A slow task delays no other. */
+    static <T> Stream<T> open(Iterator<Supplier<T>> tasks, int concurrency) {
+        TaskStream<T> results = new TaskStream<>(tasks, concurrency);
         return Streams.stream(results).onClose(results::close);
     }
 
@@ -39,9 +37,7 @@ final class TaskStream<T> extends AbstractIterator<T> implements AutoCloseable {
     protected @Nullable T computeNext() {
         while (startedTasks.size() < concurrency && tasks.hasNext()) {
             ListenableFutureTask<T> task = ListenableFutureTask.create(tasks.next()::get);
-            if (!isOrdered) {
-                task.addListener(() -> finishedTasks.add(task), MoreExecutors.directExecutor());
-            }
+            task.addListener(() -> finishedTasks.add(task), MoreExecutors.directExecutor());
             startedTasks.add(task);
             Thread.startVirtualThread(task);
         }
@@ -49,7 +45,7 @@ final class TaskStream<T> extends AbstractIterator<T> implements AutoCloseable {
             return endOfData();
         }
         try {
-            Future<T> next = isOrdered ? startedTasks.element() : finishedTasks.take();
+            Future<T> next = finishedTasks.take();
             T result = Blocking.await(next);
             startedTasks.remove(next);
             return result;

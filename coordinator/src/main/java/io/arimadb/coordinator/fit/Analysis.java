@@ -5,7 +5,6 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.TableCodec;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
@@ -50,7 +49,6 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One analysis call on a driver. It reads the caller's snapshot and changes nothing, so it can be repeated. */
 final class Analysis {
@@ -61,7 +59,6 @@ final class Analysis {
     private final Order order;
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
-    private final @Nullable TableSnapshot regressorTable;
 
     Analysis(AnalysisRequest request, SeriesSource seriesSource, Duration waitTimeout) {
         this.request = request;
@@ -69,7 +66,6 @@ final class Analysis {
         this.waitTimeout = waitTimeout;
         selection = SearchDefinitions.toRequest(request.getSeries());
         order = Order.parse(selection.orders());
-        regressorTable = request.hasRegressorTable() ? new TableCodec().decodeTable(request.getRegressorTable()) : null;
     }
 
     UserIdentity getOwner() {
@@ -82,16 +78,23 @@ final class Analysis {
                 catalog,
                 CatalogCommands.beginTransaction(Stream.concat(
                                 Stream.of(request.getSeries().getTableId()),
-                                Stream.ofNullable(regressorTable).map(TableSnapshot::id))
+                                request.hasRegressorTable()
+                                        ? Stream.of(request.getRegressorTable().getId())
+                                        : Stream.empty())
                         .distinct()
                         .toList()));
         try {
-            TableSnapshot table = resolveSnapshot(catalog.getLocalState());
+            CatalogState state = catalog.getLocalState();
+            AnalysisTables tables = AnalysisTables.resolveTables(request, state).orElse(null);
+            if (tables == null) {
+                return AnalysisResponse.newBuilder().setNeedsTableDetail(true).build();
+            }
+            tables.streamTables().forEach(table -> checkBlocksExist(table, state));
             // Opening a series waits for memory, so no other may be open meanwhile.
-            long fittedRowCount = request.hasBacktest() ? countFittedRows(table) : 0;
+            long fittedRowCount = request.hasBacktest() ? countFittedRows(tables) : 0;
             return TableSeries.callWithSeries(
-                    () -> openSeries(table, request.hasBacktest() ? Long.MAX_VALUE : getLastTime()),
-                    series -> analyzeSeries(table, series, fittedRowCount, blockReserver));
+                    () -> openSeries(tables, request.hasBacktest() ? Long.MAX_VALUE : getLastTime()),
+                    series -> analyzeSeries(tables.table(), series, fittedRowCount, blockReserver));
         } catch (ArimadbException e) {
             if (request.hasFit() && ROW_OPTION.matcher(e.getMessage()).find()) {
                 throw new ArimadbException(
@@ -103,17 +106,6 @@ final class Analysis {
         } finally {
             LoggedTransactions.abortInBackground(catalog, transactionId);
         }
-    }
-
-    /** Prefers the current blocks if they hold the same rows as those of the request. */
-    private TableSnapshot resolveSnapshot(CatalogState state) {
-        TableSnapshot requested = new TableCodec().decodeTable(request.getTable());
-        TableSnapshot table = state.findTable(requested.name())
-                .filter(current -> current.id() == requested.id() && current.version() == requested.version())
-                .orElse(requested);
-        checkBlocksExist(table, state);
-        Optional.ofNullable(regressorTable).ifPresent(regressors -> checkBlocksExist(regressors, state));
-        return table;
     }
 
     private static void checkBlocksExist(TableSnapshot table, CatalogState state) {
@@ -196,8 +188,8 @@ final class Analysis {
     }
 
     /** Counts the fitted range again, since later writes may have changed it. */
-    private long countFittedRows(TableSnapshot table) {
-        try (TableSeries fittedRows = openSeries(table, getLastTime())) {
+    private long countFittedRows(AnalysisTables tables) {
+        try (TableSeries fittedRows = openSeries(tables, getLastTime())) {
             return fittedRows.getRowCount();
         }
     }
@@ -258,9 +250,14 @@ final class Analysis {
     }
 
     /** Opens the readings alone, without filled rows. */
-    private TableSeries openSeries(TableSnapshot table, long lastTime) {
+    private TableSeries openSeries(AnalysisTables tables, long lastTime) {
+        TableSnapshot table = tables.table();
         SeriesDescriptor key = selection.series().withLastTime(lastTime).withOnGap(getOnGap());
-        key = key.withSelection(key.selection().omitLaterSeries(request.getFit().getMergedSeriesCount()));
+        // The driver's dictionary may have grown since the snapshot.
+        int seriesCount = request.getSeriesCount() < table.series().size() ? request.getSeriesCount() : 0;
+        key = key.withSelection(key.selection()
+                .omitLaterSeries(seriesCount)
+                .omitLaterSeries(request.getFit().getMergedSeriesCount()));
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
         return seriesSource.open(new SeriesRequest(
                 table,
@@ -270,7 +267,7 @@ final class Analysis {
                 getOwner(),
                 waitTimeout,
                 _ -> {},
-                regressorTable,
+                tables.regressorTable(),
                 List.of()));
     }
 

@@ -52,7 +52,9 @@ final class AnalysisRunner implements AutoCloseable {
         var response = new FutureTask<>(() -> request.hasForecast() || request.hasBacktest()
                 ? Blocking.callWithPermit(computePermitsByUser.getSemaphore(analysis.getOwner()), computation)
                 : computation.get());
-        try {
+        try (var _ = client.getBudget()
+                .chargeBytes(
+                        analysis.getOwner(), "a table's snapshot", AnalysisTables.estimateReceivedBytes(request))) {
             threads.execute(response);
             return Blocking.await(response);
         } catch (RuntimeException e) {

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
-import io.arimadb.coordinator.catalog.TableCodec;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDefects;
@@ -75,9 +75,10 @@ public final class CatalogFitService implements FitService {
             Supplier<SeriesSource> seriesSourceFactory,
             ShortSearchRunner shortSearches,
             Duration waitTimeout,
-            CrashHistory crashHistory) {
+            CrashHistory crashHistory,
+            MemoryBudget budget) {
         this.catalog = catalog;
-        driver = new DriverClient(catalog, scheduler, coordinatorCount, coordinatorChannels);
+        driver = new DriverClient(catalog, scheduler, coordinatorCount, coordinatorChannels, budget);
         host = new AssignerHost(catalog.getCoordinatorId(), this::startLeadership);
         OutcomeSender sender =
                 new OutcomeSender(catalog.getCoordinatorId(), batch -> driver.commitOutcomes(batch, host));
@@ -212,7 +213,8 @@ public final class CatalogFitService implements FitService {
         RecentVariance variance;
         if (fromNewestRows) {
             AnalysisResult.Forecast message = runAnalysis(
-                            buildAnalysis(user, fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)),
+                            buildAnalysis(user, fit, Long.MAX_VALUE)
+                                    .withKind(request -> request.setForecast(buildHorizon(stepCount, level))),
                             warningListener)
                     .getForecast();
             forecast = AnalysisResults.toForecast(message);
@@ -247,11 +249,11 @@ public final class CatalogFitService implements FitService {
             @Nullable VarianceMode varianceMode,
             Consumer<String> warningListener) {
         FitRow fit = getFitWithTimes(fitId);
-        AnalysisRequest.Builder request = buildAnalysis(user, fit, getRangeEnd(fit))
-                .setBacktest(AnalysisMessages.toMessage(
-                        backtest, requireNonNull(fit.result()).resolveVarianceMode(varianceMode)));
+        AnalysisCall call = buildAnalysis(user, fit, getRangeEnd(fit))
+                .withKind(request -> request.setBacktest(AnalysisMessages.toMessage(
+                        backtest, requireNonNull(fit.result()).resolveVarianceMode(varianceMode))));
         BacktestResult result =
-                AnalysisResults.toBacktest(runAnalysis(request, warningListener).getBacktest());
+                AnalysisResults.toBacktest(runAnalysis(call, warningListener).getBacktest());
         result.formatWarning().ifPresent(warningListener);
         return result;
     }
@@ -259,15 +261,14 @@ public final class CatalogFitService implements FitService {
     @Override
     public Estimates estimateReadings(UserIdentity user, long fitId, EstimateQuery query) {
         FitRow fit = getFitWithTimes(fitId);
-        AnalysisRequest request = buildAnalysis(
-                        user,
-                        fit,
-                        Math.max(
-                                Estimates.getLastTime(query),
-                                fit.request().series().timeRange().firstTime()))
-                .build();
+        AnalysisCall call = buildAnalysis(
+                user,
+                fit,
+                Math.max(
+                        Estimates.getLastTime(query),
+                        fit.request().series().timeRange().firstTime()));
         Function<EstimateQueryMessage, AnalysisResult> analysis =
-                message -> runAnalysis(request.toBuilder().setEstimates(message), _ -> {});
+                message -> runAnalysis(call.withKind(request -> request.setEstimates(message)), _ -> {});
         return Estimates.create(analysis.apply(EstimateMessages.toMessage(query)), query, analysis);
     }
 
@@ -279,9 +280,10 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public SeriesDefects listDefects(SearchRequest series, int maxCount, Consumer<String> warningListener) {
-        return AnalysisResults.toDefects(
-                runAnalysis(buildSeriesAnalysis(series).setMaxDefectCount(maxCount), warningListener)
-                        .getDefects());
+        return AnalysisResults.toDefects(runAnalysis(
+                        buildSeriesAnalysis(series).withKind(request -> request.setMaxDefectCount(maxCount)),
+                        warningListener)
+                .getDefects());
     }
 
     @Override
@@ -292,12 +294,12 @@ public final class CatalogFitService implements FitService {
     @Override
     public long writeResiduals(UserIdentity user, long fitId, Transaction transaction, String tableName) {
         FitRow fit = getFitWithTimes(fitId);
-        AnalysisRequest.Builder request = buildResidualAnalysis(user, fit);
+        AnalysisCall call = buildResidualAnalysis(user, fit);
         Column timeColumn = getSourceTable(fit).schema().getTimeColumn();
         transaction.createTable(
                 tableName,
                 new TableSchema(List.of(timeColumn, new Column("residual", ColumnType.DOUBLE_PRECISION)), 0));
-        List<WrittenBlock> blocks = driver.writeResiduals(request, () -> transaction.reserveBlock(tableName));
+        List<WrittenBlock> blocks = driver.writeResiduals(call, () -> transaction.reserveBlock(tableName));
         blocks.forEach(block -> transaction.addBlock(tableName, block));
         return blocks.stream().mapToLong(WrittenBlock::getRowCount).sum();
     }
@@ -347,14 +349,14 @@ public final class CatalogFitService implements FitService {
                 .toList();
     }
 
-    private List<CorrelogramLag> computeCorrelogram(
-            AnalysisRequest.Builder request, int maxLag, Consumer<String> warningListener) {
-        return AnalysisResults.toCorrelogram(runAnalysis(request.setCorrelogramMaxLag(maxLag), warningListener)
-                .getCorrelogram());
+    private List<CorrelogramLag> computeCorrelogram(AnalysisCall call, int maxLag, Consumer<String> warningListener) {
+        return AnalysisResults.toCorrelogram(
+                runAnalysis(call.withKind(request -> request.setCorrelogramMaxLag(maxLag)), warningListener)
+                        .getCorrelogram());
     }
 
-    private AnalysisResult runAnalysis(AnalysisRequest.Builder request, Consumer<String> warningListener) {
-        AnalysisResponse response = driver.runAnalysis(request.build());
+    private AnalysisResult runAnalysis(AnalysisCall call, Consumer<String> warningListener) {
+        AnalysisResponse response = driver.runAnalysis(call);
         Optional.of(response.getWarning()).filter(warning -> !warning.isEmpty()).ifPresent(warningListener);
         return response.getResult();
     }
@@ -364,14 +366,16 @@ public final class CatalogFitService implements FitService {
         return request.withClusterVersion(catalog.getLocalState().getClusterVersion());
     }
 
-    private AnalysisRequest.Builder buildSeriesAnalysis(SearchRequest series) {
+    private AnalysisCall buildSeriesAnalysis(SearchRequest series) {
         TableSnapshot table = tableReader.apply(series.tableName());
-        return AnalysisRequest.newBuilder()
-                .setTable(new TableCodec().encodeTable(table))
-                .setSeries(SearchDefinitions.createDefinition(pinEstimatorVersion(series), table));
+        return new AnalysisCall(
+                AnalysisRequest.newBuilder()
+                        .setSeries(SearchDefinitions.createDefinition(pinEstimatorVersion(series), table))
+                        .build(),
+                new AnalysisTables(table, null));
     }
 
-    private AnalysisRequest.Builder buildResidualAnalysis(UserIdentity user, FitRow fit) {
+    private AnalysisCall buildResidualAnalysis(UserIdentity user, FitRow fit) {
         return buildAnalysis(user, fit, getRangeEnd(fit));
     }
 
@@ -380,7 +384,7 @@ public final class CatalogFitService implements FitService {
     }
 
     /** Selects the rows from the start of the fit's range to {@code lastTime}. */
-    private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastTime) {
+    private AnalysisCall buildAnalysis(UserIdentity user, FitRow fit, long lastTime) {
         TableSnapshot table = getSourceTable(fit);
         SearchDefinition.Builder series = SearchDefinitions.createDefinition(
                         pinEstimatorVersion(getModelRequest(fit))
@@ -394,15 +398,17 @@ public final class CatalogFitService implements FitService {
                 .clearOrders()
                 .addOrders(fit.order().toString());
 
-        AnalysisRequest.Builder request = AnalysisRequest.newBuilder()
-                .setTable(new TableCodec().encodeTable(table))
-                .setSeries(series)
-                .setFit(StoredFits.toMessage(requireNonNull(fit.result())));
-        fit.request()
+        TableSnapshot regressorTable = fit.request()
                 .options()
                 .findValue(SearchOptions.REGRESSOR_TABLE)
-                .ifPresent(name -> request.setRegressorTable(new TableCodec().encodeTable(tableReader.apply(name))));
-        return request;
+                .map(tableReader)
+                .orElse(null);
+        return new AnalysisCall(
+                AnalysisRequest.newBuilder()
+                        .setSeries(series)
+                        .setFit(StoredFits.toMessage(requireNonNull(fit.result())))
+                        .build(),
+                new AnalysisTables(table, regressorTable));
     }
 
     /** The schedule of a model keeps its zone, which releases up to 0.5.2 inferred. */

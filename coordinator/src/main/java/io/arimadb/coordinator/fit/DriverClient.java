@@ -2,7 +2,9 @@ package io.arimadb.coordinator.fit;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
@@ -31,18 +33,22 @@ import java.util.function.Supplier;
 final class DriverClient {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
 
     private final Catalog catalog;
     private final Scheduler scheduler;
     private final IntSupplier coordinatorCount;
     private final IntFunction<Channel> coordinatorChannels;
+    private final MemoryBudget budget;
     private final Map<String, Supplier<BlockTarget>> targetSuppliersByWriteId = new ConcurrentHashMap<>();
 
     DriverClient(
             Catalog catalog,
             Scheduler scheduler,
             IntSupplier coordinatorCount,
-            IntFunction<Channel> coordinatorChannels) {
+            IntFunction<Channel> coordinatorChannels,
+            MemoryBudget budget) {
+        this.budget = budget;
         this.coordinatorCount = coordinatorCount;
         this.catalog = catalog;
         this.scheduler = scheduler;
@@ -51,6 +57,10 @@ final class DriverClient {
 
     int getCoordinatorCount() {
         return coordinatorCount.getAsInt();
+    }
+
+    MemoryBudget getBudget() {
+        return budget;
     }
 
     Channel getChannel(int coordinatorId) {
@@ -78,23 +88,36 @@ final class DriverClient {
         }
     }
 
-    AnalysisResponse runAnalysis(AnalysisRequest request) {
-        AnalysisResponse response = LeaderCall.callLeader(
-                catalog, scheduler, leaderId -> createStub(leaderId).analyze(request));
-        if (!response.getErrorCode().isEmpty()) {
-            throw new ArimadbException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorMessage());
+    AnalysisResponse runAnalysis(AnalysisCall call) {
+        UserIdentity owner =
+                SearchDefinitions.toRequest(call.request().getSeries()).owner();
+        for (AnalysisRequest.TableDetail detail : call.tables().listDetails(catalog.getLocalState())) {
+            try (var _ = budget.reserveBytes(
+                    owner, "sending a table's snapshot", call.tables().estimateBytes(detail), MEMORY_TIMEOUT)) {
+                AnalysisRequest request = call.tables().encodeRequest(call.request(), detail);
+                AnalysisResponse response = LeaderCall.callLeader(
+                        catalog, scheduler, leaderId -> createStub(leaderId).analyze(request));
+                if (!response.getErrorCode().isEmpty()) {
+                    throw new ArimadbException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorMessage());
+                }
+                if (!response.getNeedsTableDetail()) {
+                    return response;
+                }
+            }
         }
-        return response;
+        throw new IllegalStateException(
+                "the driver has refused a whole snapshot of " + call.tables().table());
     }
 
-    List<WrittenBlock> writeResiduals(AnalysisRequest.Builder request, Supplier<BlockTarget> targetSupplier) {
+    List<WrittenBlock> writeResiduals(AnalysisCall call, Supplier<BlockTarget> targetSupplier) {
         String writeId = UUID.randomUUID().toString();
-        request.getWriteResidualsBuilder()
+        BlockReservation.Builder reservation = BlockReservation.newBuilder()
                 .setCoordinatorId(catalog.getCoordinatorId())
                 .setWriteId(writeId);
         targetSuppliersByWriteId.put(writeId, targetSupplier);
         try {
-            return runAnalysis(request.build()).getBlocksList();
+            return runAnalysis(call.withKind(request -> request.setWriteResiduals(reservation)))
+                    .getBlocksList();
         } finally {
             targetSuppliersByWriteId.remove(writeId);
         }

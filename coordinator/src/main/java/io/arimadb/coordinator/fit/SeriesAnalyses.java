@@ -1,15 +1,16 @@
 package io.arimadb.coordinator.fit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.IdleMemoryReclaimer;
+import io.arimadb.coordinator.batch.BatchJob;
 import io.arimadb.coordinator.batch.SeriesBatches;
 import io.arimadb.coordinator.catalog.Search;
-import io.arimadb.coordinator.catalog.TableCodec;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesContext;
@@ -51,9 +52,12 @@ import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -71,24 +75,39 @@ import org.jspecify.annotations.Nullable;
  * keeps the table pinned until it has closed the stream. Thread-safe.
  */
 public final class SeriesAnalyses {
-    /** A model and an error message. */
+    /** A model and an error message, while their task runs. */
     private static final long BYTES_PER_SERIES = 16 << 10;
 
-    /** A step or a residual, as a message and as the row of a result. */
+    /** A model's objects and those of its result, besides the elements of both. */
+    private static final long RETAINED_BYTES_PER_SERIES = 1536;
+
+    private static final long RETAINED_BYTES_PER_MODEL_BYTE = 4;
+
+    /** A step, a gap or a residual, as a message and as the row of a result. */
     private static final long BYTES_PER_STEP = 200;
 
+    private static final long BYTES_PER_GAP = 200;
     private static final long BYTES_PER_RESIDUAL = 96;
 
     /** The residuals of a series must fit in one message. */
     private static final int MAX_RESIDUAL_COUNT = 1 << 21;
 
+    /** A task returns at least this many gaps, estimates or residuals. A series whose own do not fit is computed again. */
+    private static final int MIN_ELEMENT_COUNT_PER_TASK = 1 << 12;
+
     private final SeriesBatches batches;
     private final CatalogFitService fits;
     private final Duration waitTimeout;
+    private final IdleMemoryReclaimer reclaimer;
+    private final Path spillDirectory;
 
     /** The value of one series, or if that is null, its error. */
     public record Result<T>(
-            Object seriesId, @Nullable T value, @Nullable String error) {}
+            Model model, @Nullable T value, @Nullable String error) {
+        public Object seriesId() {
+            return model.seriesId;
+        }
+    }
 
     /** A series, and the model that is applied to it. {@code seriesId} is a Long or a String. */
     public record Model(Object seriesId, StoredSeriesModel stored) {
@@ -122,6 +141,18 @@ public final class SeriesAnalyses {
     /** The estimates of a series, and the model that has made them with the options of {@code request}. */
     public record ModelEstimates(Estimates estimates, SearchRequest request, Supplier<FittedModel> model) {}
 
+    /**
+     * The size of a series' result.
+     *
+     * @param elementCount exact unless {@code varies}, and otherwise what is expected
+     * @param longSeriesCount the most elements of a series that a driver analyzes, if {@code varies}
+     */
+    private record ResultSize(long bytesPerElement, long elementCount, boolean varies, long longSeriesCount) {
+        static ResultSize ofCount(long bytesPerElement, long elementCount) {
+            return new ResultSize(bytesPerElement, elementCount, false, 0);
+        }
+    }
+
     private sealed interface Target {}
 
     /**
@@ -129,12 +160,19 @@ public final class SeriesAnalyses {
      * @param regressorKey empty unless the model has regressor columns
      */
     private record Series(
-            Object seriesId, SearchRequest request, SeriesItem item, Optional<BatchRegressors.Key> regressorKey)
+            Model model, SearchRequest request, SeriesItem item, Optional<BatchRegressors.Key> regressorKey)
             implements Target {}
 
-    private record Refusal(Object seriesId, String error) implements Target {}
+    private record Refusal(Model model, String error) implements Target {}
 
-    public SeriesAnalyses(SeriesBatches batches, CatalogFitService fits, Duration waitTimeout) {
+    public SeriesAnalyses(
+            SeriesBatches batches,
+            CatalogFitService fits,
+            Duration waitTimeout,
+            IdleMemoryReclaimer reclaimer,
+            Path spillDirectory) {
+        this.reclaimer = reclaimer;
+        this.spillDirectory = spillDirectory;
         this.batches = batches;
         this.fits = fits;
         this.waitTimeout = waitTimeout;
@@ -162,7 +200,7 @@ public final class SeriesAnalyses {
             Model model, int stepCount, double level, VarianceMode varianceMode) {
         StoredSeriesModel stored = model.stored;
         if (!stored.getOutcome().getErrorCode().isEmpty()) {
-            return new Result<>(model.seriesId, null, describeFailedFit(stored));
+            return new Result<>(model, null, describeFailedFit(stored));
         }
         FitResult fit = model.readFit();
         FittedRows rows = fit.rows();
@@ -173,9 +211,7 @@ public final class SeriesAnalyses {
                 rows.schedule(),
                 fit.forecast(stepCount, level));
         return new Result<>(
-                model.seriesId,
-                scaleIntervals(forecast, requireNonNull(fit.recentVariance()), level, varianceMode),
-                null);
+                model, scaleIntervals(forecast, requireNonNull(fit.recentVariance()), level, varianceMode), null);
     }
 
     /** Forecasts from each series' newest rows, or else from the end of its current rows in the fitted range, without refitting. */
@@ -188,12 +224,13 @@ public final class SeriesAnalyses {
             VarianceMode varianceMode) {
         SeriesBatchRequest.Builder template = createTemplate(source);
         template.getForecastBuilder().setStepCount(stepCount).setLevel(level);
-        return analyzeSeries(
+        return analyzeModels(
                 source,
                 template,
-                BYTES_PER_STEP * stepCount,
-                Iterators.transform(models, model -> createTarget(source, model, fromNewestRows)),
-                result -> {
+                ResultSize.ofCount(BYTES_PER_STEP, stepCount),
+                models,
+                model -> createTarget(source, model, fromNewestRows),
+                (_, result) -> {
                     AnalysisResult.Forecast forecast =
                             result.getAnalysis().getResult().getForecast();
                     return scaleIntervals(
@@ -207,30 +244,31 @@ public final class SeriesAnalyses {
     /** Tests each model's forecasts on its series' rows after the fitted range. */
     public Stream<Result<BacktestResult>> runBacktests(
             Source source, Iterator<Model> models, Backtest backtest, VarianceMode varianceMode) {
-        return analyzeSeries(
+        return analyzeModels(
                 source,
                 createTemplate(source).setBacktest(AnalysisMessages.toMessage(backtest, varianceMode)),
-                (long) Backtest.BYTES_PER_GROUP * backtest.countGroups(),
-                Iterators.transform(models, model -> createTarget(source, model, false)),
-                result -> AnalysisResults.toBacktest(
+                ResultSize.ofCount(Backtest.BYTES_PER_GROUP, backtest.countGroups()),
+                models,
+                model -> createTarget(source, model, false),
+                (_, result) -> AnalysisResults.toBacktest(
                         result.getAnalysis().getResult().getBacktest()));
     }
 
     /** Applies each model to its series' rows from the start of the fit's range on. {@code query} asks for a small first page. */
     public Stream<Result<ModelEstimates>> estimateReadings(Source source, Iterator<Model> models, EstimateQuery query) {
-        return analyzeTargets(
+        return analyzeModels(
                 source,
                 createTemplate(source).setEstimates(EstimateMessages.toMessage(query)),
-                (long) EstimatePage.BYTES_PER_ESTIMATE * query.maxCount(),
-                Iterators.transform(models, model -> createTarget(source, model, true)),
+                new ResultSize(EstimatePage.BYTES_PER_ESTIMATE, 0, true, query.maxCount()),
+                models,
+                model -> createTarget(source, model, true),
                 (series, result) -> new ModelEstimates(
                         Estimates.create(
                                 result.getAnalysis().getResult(),
                                 query,
                                 message -> fits.getDriverClient()
                                         .runAnalysis(buildAnalysis(source, series)
-                                                .setEstimates(message)
-                                                .build())
+                                                .withKind(request -> request.setEstimates(message)))
                                         .getResult()),
                         series.request,
                         () -> StoredFits.toResult(
@@ -243,12 +281,13 @@ public final class SeriesAnalyses {
     public Stream<Result<SeriesResiduals>> computeResiduals(Source source, Iterator<Model> models) {
         long meanRowCount =
                 source.table.sumStoredRows() / Math.max(1, source.table.series().size());
-        return analyzeSeries(
+        return analyzeModels(
                 source,
                 createTemplate(source).setComputeResiduals(true).setMaxRowCount(MAX_RESIDUAL_COUNT),
-                BYTES_PER_RESIDUAL * meanRowCount,
-                Iterators.transform(models, model -> createTarget(source, model, false)),
-                SeriesResult::getResiduals);
+                new ResultSize(BYTES_PER_RESIDUAL, Math.min(meanRowCount + 1, MAX_RESIDUAL_COUNT), true, 0),
+                models,
+                model -> createTarget(source, model, false),
+                (_, result) -> result.getResiduals());
     }
 
     /** Returns the first {@code maxCount} gaps of each selected series that has rows, in the order of their ids. */
@@ -263,19 +302,23 @@ public final class SeriesAnalyses {
                 .setOrder(request.orders())
                 .setRowOptions(SeriesMessages.toMessage(
                         series.withGrid(series.grid().withoutRequiredGrid()).toReadingOptions()));
-        Iterator<Target> targets = Arrays.stream(series.selection().listOrdinalsById(table))
-                .<Target>mapToObj(ordinal -> new Series(
-                        SeriesSelection.getId(table, ordinal),
-                        pinned,
-                        SeriesItem.newBuilder().setOrdinal(ordinal).build(),
-                        Optional.empty()))
-                .iterator();
-        return analyzeSeries(
+        return analyzeModels(
                 source,
                 template,
-                0,
-                targets,
-                result -> AnalysisResults.toDefects(
+                new ResultSize(BYTES_PER_GAP, 0, true, maxCount),
+                series.selection()
+                        .streamOrdinalsById(table)
+                        .mapToObj(ordinal -> new Model(
+                                SeriesSelection.getId(table, ordinal), StoredSeriesModel.getDefaultInstance()))
+                        .iterator(),
+                model -> new Series(
+                        model,
+                        pinned,
+                        SeriesItem.newBuilder()
+                                .setOrdinal(findOrdinal(table, model))
+                                .build(),
+                        Optional.empty()),
+                (_, result) -> AnalysisResults.toDefects(
                         result.getAnalysis().getResult().getDefects()));
     }
 
@@ -286,23 +329,15 @@ public final class SeriesAnalyses {
                 .setMaxRowCount(batches.getMaxChunkRowCount());
     }
 
-    private <T> Stream<Result<T>> analyzeSeries(
+    private <T> Stream<Result<T>> analyzeModels(
             Source source,
             SeriesBatchRequest.Builder template,
-            long resultBytes,
-            Iterator<Target> targets,
-            Function<SeriesResult, T> decoder) {
-        return analyzeTargets(source, template, resultBytes, targets, (_, result) -> decoder.apply(result));
-    }
-
-    private <T> Stream<Result<T>> analyzeTargets(
-            Source source,
-            SeriesBatchRequest.Builder template,
-            long resultBytes,
-            Iterator<Target> targets,
+            ResultSize size,
+            Iterator<Model> models,
+            Function<Model, Target> targetFactory,
             BiFunction<Series, SeriesResult, T> decoder) {
         SeriesContext context = new SeriesContext(source.table, source.user, waitTimeout, _ -> {});
-        long seriesBytes = BYTES_PER_SERIES + resultBytes;
+        long seriesBytes = BYTES_PER_SERIES + size.bytesPerElement * size.elementCount;
         SeriesBatches.Operation operation = new SeriesBatches.Operation(context, template.build(), seriesBytes);
         Map<Optional<BatchRegressors.Key>, SeriesBatches.Operation> operations = new HashMap<>();
         operations.put(Optional.empty(), operation);
@@ -312,94 +347,171 @@ public final class SeriesAnalyses {
                         context,
                         regressors.addTable(batches, context, template.clone()).build(),
                         seriesBytes)));
-        return batches.mapBatches(
-                        operation,
-                        Iterators.partition(targets, batches.chooseBatchSize(operation)),
-                        true,
-                        batch -> analyzeBatch(operation, source, batch, runTasks(operations, batch), decoder))
-                .flatMap(List::stream);
+        int batchSize = batches.chooseBatchSize(operation);
+        long resultBytes = size.bytesPerElement
+                * Math.max(batchSize * size.elementCount, size.varies ? MIN_ELEMENT_COUNT_PER_TASK : 0);
+        return batches.mapInOrder(
+                context,
+                models,
+                new AnalysisJob<>(source, operations, size, targetFactory, decoder),
+                new BatchJob.TaskSize(batchSize, resultBytes, BYTES_PER_SERIES * batchSize + resultBytes),
+                reclaimer,
+                spillDirectory);
     }
 
-    /** Runs one task for each kind of regressors among {@code targets}, and returns its results in their order. */
-    private Map<Optional<BatchRegressors.Key>, Iterator<SeriesResult>> runTasks(
-            Map<Optional<BatchRegressors.Key>, SeriesBatches.Operation> operations, List<Target> targets) {
-        Map<Optional<BatchRegressors.Key>, Iterator<SeriesResult>> results = new HashMap<>();
-        Streams.stream(Iterables.filter(targets, Series.class))
-                .collect(Collectors.groupingBy(
-                        Series::regressorKey, Collectors.mapping(Series::item, Collectors.toList())))
-                .forEach((key, items) -> results.put(
-                        key,
-                        batches.runBatch(requireNonNull(operations.get(key)), items)
-                                .iterator()));
-        return results;
-    }
+    private final class AnalysisJob<T> implements BatchJob<Model, Result<T>> {
+        private final Source source;
+        private final Map<Optional<BatchRegressors.Key>, SeriesBatches.Operation> operations;
+        private final ResultSize size;
+        private final Function<Model, Target> targetFactory;
+        private final BiFunction<Series, SeriesResult, T> decoder;
 
-    private <T> List<Result<T>> analyzeBatch(
-            SeriesBatches.Operation operation,
-            Source source,
-            List<Target> targets,
-            Map<Optional<BatchRegressors.Key>, Iterator<SeriesResult>> responses,
-            BiFunction<Series, SeriesResult, T> decoder) {
-        List<Result<T>> results = new ArrayList<>();
-        for (Target target : targets) {
-            switch (target) {
-                case Refusal refusal -> results.add(new Result<>(refusal.seriesId, null, refusal.error));
-                case Series series -> {
-                    SeriesResult response =
-                            requireNonNull(responses.get(series.regressorKey)).next();
-                    if (response.getRowCount() > 0) {
-                        SeriesResult result = response.getIsTooLong()
-                                ? SeriesResult.newBuilder()
-                                        .setAnalysis(analyzeLongSeries(operation, source, series))
-                                        .build()
-                                : response;
-                        String error = result.getAnalysis().getErrorMessage();
-                        results.add(
-                                error.isEmpty()
-                                        ? new Result<>(series.seriesId, decoder.apply(series, result), null)
-                                        : new Result<>(series.seriesId, null, error));
-                    } else if (series.item.hasModel() && !series.item.getModel().getInfersGrid()) {
-                        // Without a model of its own, a series without rows is only an entry of the dictionary.
-                        results.add(new Result<>(
-                                series.seriesId,
-                                null,
-                                describeAbsentSeries(operation.context().getSnapshot())));
+        AnalysisJob(
+                Source source,
+                Map<Optional<BatchRegressors.Key>, SeriesBatches.Operation> operations,
+                ResultSize size,
+                Function<Model, Target> targetFactory,
+                BiFunction<Series, SeriesResult, T> decoder) {
+            this.source = source;
+            this.operations = operations;
+            this.size = size;
+            this.targetFactory = targetFactory;
+            this.decoder = decoder;
+        }
+
+        @Override
+        public int findOrdinal(Model model) {
+            return SeriesAnalyses.findOrdinal(source.table, model);
+        }
+
+        @Override
+        public long estimateInputBytes(Model model) {
+            return RETAINED_BYTES_PER_SERIES + RETAINED_BYTES_PER_MODEL_BYTE * model.stored.getSerializedSize();
+        }
+
+        /** Runs one task for each kind of regressors among {@code models}. */
+        @Override
+        public List<Outcome<Result<T>>> runBatch(List<Model> models, int ownerId, long maxResultBytes) {
+            List<Target> targets = models.stream().map(targetFactory).toList();
+            long remainingCount = maxResultBytes / size.bytesPerElement;
+            Map<Optional<BatchRegressors.Key>, Iterator<SeriesResult>> responses = new HashMap<>();
+            for (Map.Entry<Optional<BatchRegressors.Key>, List<SeriesItem>> task : Streams.stream(
+                            Iterables.filter(targets, Series.class))
+                    .collect(Collectors.groupingBy(
+                            Series::regressorKey, Collectors.mapping(Series::item, Collectors.toList())))
+                    .entrySet()) {
+                List<SeriesResult> results = batches.runBatch(
+                        getOperation(task.getKey()).withMaxElementCount(Math.max(0, remainingCount)),
+                        task.getValue(),
+                        ownerId);
+                remainingCount -= results.stream()
+                        .mapToLong(SeriesMessages::countElements)
+                        .sum();
+                responses.put(task.getKey(), results.iterator());
+            }
+            List<Outcome<Result<T>>> outcomes = new ArrayList<>();
+            for (Target target : targets) {
+                switch (target) {
+                    case Refusal refusal ->
+                        outcomes.add(new Outcome<>(new Result<>(refusal.model, null, refusal.error), 0));
+                    case Series series -> {
+                        SeriesResult response = requireNonNull(responses.get(series.regressorKey))
+                                .next();
+                        long deferredCount = response.getOmittedElementCount();
+                        if (response.getIsTooLong() && size.longSeriesCount > 0) {
+                            deferredCount = size.longSeriesCount > remainingCount ? size.longSeriesCount : 0;
+                            remainingCount -= size.longSeriesCount - deferredCount;
+                        }
+                        outcomes.add(new Outcome<>(
+                                deferredCount > 0 ? null : toResult(series, response),
+                                size.bytesPerElement * deferredCount));
                     }
                 }
             }
+            return outcomes;
         }
-        return results;
+
+        @Override
+        public void writeInput(Model model, DataOutput output) throws IOException {
+            output.writeBoolean(model.seriesId instanceof Long);
+            writeBytes(model.seriesId.toString().getBytes(UTF_8), output);
+            writeBytes(model.stored.toByteArray(), output);
+        }
+
+        @Override
+        public Model readInput(DataInput input) throws IOException {
+            boolean isInteger = input.readBoolean();
+            String id = new String(readBytes(input), UTF_8);
+            return new Model(
+                    isInteger ? (Object) Long.parseLong(id) : id, StoredSeriesModel.parseFrom(readBytes(input)));
+        }
+
+        private @Nullable Result<T> toResult(Series series, SeriesResult response) {
+            if (response.getRowCount() == 0) {
+                // Without a model of its own, a series without rows is only an entry of the dictionary.
+                return series.item.hasModel() && !series.item.getModel().getInfersGrid()
+                        ? new Result<>(series.model, null, describeAbsentSeries(source.table))
+                        : null;
+            }
+            SeriesResult result = response.getIsTooLong()
+                    ? SeriesResult.newBuilder()
+                            .setAnalysis(analyzeLongSeries(getOperation(Optional.empty()), source, series))
+                            .build()
+                    : response;
+            String error = result.getAnalysis().getErrorMessage();
+            return error.isEmpty()
+                    ? new Result<>(series.model, decoder.apply(series, result), null)
+                    : new Result<>(series.model, null, error);
+        }
+
+        private SeriesBatches.Operation getOperation(Optional<BatchRegressors.Key> key) {
+            return requireNonNull(operations.get(key));
+        }
+
+        private static void writeBytes(byte[] bytes, DataOutput output) throws IOException {
+            output.writeInt(bytes.length);
+            output.write(bytes);
+        }
+
+        private static byte[] readBytes(DataInput input) throws IOException {
+            byte[] bytes = new byte[input.readInt()];
+            input.readFully(bytes);
+            return bytes;
+        }
+    }
+
+    private static int findOrdinal(TableSnapshot table, Model model) {
+        return SeriesSelection.findOrdinal(table.series(), table.schema(), model.seriesId.toString());
     }
 
     /** Returns a request for a driver, without its kind. */
-    private static AnalysisRequest.Builder buildAnalysis(Source source, Series series) {
+    private static AnalysisCall buildAnalysis(Source source, Series series) {
         TableSnapshot table = source.table;
         AnalysisRequest.Builder request = AnalysisRequest.newBuilder()
-                .setTable(new TableCodec().encodeTable(table))
                 .setSeries(SearchDefinitions.createDefinition(
                         series.request.withSelection(SeriesSelection.ofOrdinal(table, series.item.getOrdinal())),
                         table));
         SeriesModel model = series.item.getModel();
-        series.regressorKey
+        TableSnapshot regressorTable = series.regressorKey
                 .map(source.regressors::get)
                 .map(BatchRegressors::table)
-                .ifPresent(regressorTable -> request.setRegressorTable(new TableCodec().encodeTable(regressorTable)));
+                .orElse(null);
         if (model.hasFit()) {
             request.setFit(
                     model.getInfersGrid()
                             ? model.getFit().toBuilder().clearGrid().build()
                             : model.getFit());
         }
-        return request;
+        return new AnalysisCall(request.build(), new AnalysisTables(table, regressorTable));
     }
 
     /** Has a driver analyze the series' chunks. */
     private AnalysisResponse analyzeLongSeries(SeriesBatches.Operation operation, Source source, Series series) {
-        AnalysisRequest.Builder request = buildAnalysis(source, series);
         SeriesBatchRequest template = operation.template();
         try {
             return fits.getDriverClient()
-                    .runAnalysis((switch (template.getOperationCase()) {
+                    .runAnalysis(buildAnalysis(source, series)
+                            .withKind(request -> switch (template.getOperationCase()) {
                                 case FORECAST -> request.setForecast(template.getForecast());
                                 case BACKTEST -> request.setBacktest(template.getBacktest());
                                 case ESTIMATES -> request.setEstimates(template.getEstimates());
@@ -409,8 +521,7 @@ public final class SeriesAnalyses {
                                             ErrorCode.LIMIT_EXCEEDED,
                                             "it has over %d rows, or more than a worker's memory budget holds"
                                                     .formatted(template.getMaxRowCount()));
-                            })
-                            .build());
+                            }));
         } catch (ArimadbException e) {
             return AnalysisMessages.toResponse(SeriesSearches.checkSeriesFailure(e));
         }
@@ -424,17 +535,16 @@ public final class SeriesAnalyses {
                         != source.table.schema().getTimeColumn().type().getCode()
                 || !definition.getValueColumn().equals(source.valueColumn)) {
             return new Refusal(
-                    model.seriesId,
+                    model,
                     "the model is of another table or column than the first one of model_table, which is of column \"%s\" of table \"%s\""
                             .formatted(source.valueColumn, source.table.name()));
         }
         if (!stored.getOutcome().getErrorCode().isEmpty()) {
-            return new Refusal(model.seriesId, describeFailedFit(stored));
+            return new Refusal(model, describeFailedFit(stored));
         }
-        int ordinal =
-                SeriesSelection.findOrdinal(source.table.series(), source.table.schema(), model.seriesId.toString());
+        int ordinal = findOrdinal(source.table, model);
         if (ordinal == SeriesDictionary.NOT_FOUND) {
-            return new Refusal(model.seriesId, describeAbsentSeries(source.table));
+            return new Refusal(model, describeAbsentSeries(source.table));
         }
         StoredFit fit = StoredFits.parseOutcome(stored.getOutcome());
         SearchRequest fitted = SearchDefinitions.toRequest(definition);
@@ -462,7 +572,7 @@ public final class SeriesAnalyses {
         Optional.ofNullable(series.regression())
                 .map(RegressionMessages::toMessage)
                 .ifPresent(item.getModelBuilder()::setRegression);
-        return new Series(model.seriesId, request, item.build(), BatchRegressors.Key.of(series));
+        return new Series(model, request, item.build(), BatchRegressors.Key.of(series));
     }
 
     private static Forecast scaleIntervals(

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.batch.SeriesBatches;
 import io.arimadb.coordinator.catalog.SeriesBlockIndex;
@@ -25,6 +27,7 @@ import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.SeriesKeys;
 import io.arimadb.storage.TimeRange;
 import java.math.RoundingMode;
@@ -40,7 +43,19 @@ final class DerivedLayouts {
 
     private static final long BYTES_PER_CHUNK = 512;
 
+    /** A series' extent, its piece of the merged series, its piece of a chunk, and its elements in the arrays that order them. */
+    private static final long PLANNING_BYTES_PER_SERIES = 256;
+
+    /** An element in the list of extents, which has all series of the table. */
+    private static final long PLANNING_BYTES_PER_ID = 8;
+
+    /** A smaller plan must not queue behind a large one, so it is charged without waiting. */
+    private static final long MIN_QUEUED_BYTES = 1 << 20;
+
+    private static final String PURPOSE = "planning a merged series";
+
     private final ChunkCluster cluster;
+    private final MemoryBudget budget;
     private final BudgetedCache cache;
     private final SeriesBatches batches;
     private final SeriesExtents extents;
@@ -55,6 +70,7 @@ final class DerivedLayouts {
 
     DerivedLayouts(ChunkCluster cluster, MemoryBudget budget, BudgetedCache cache) {
         this.cluster = cluster;
+        this.budget = budget;
         this.cache = cache;
         batches = new SeriesBatches(cluster, budget);
         extents = new SeriesExtents(batches, cache);
@@ -65,6 +81,17 @@ final class DerivedLayouts {
         extents.trackChanges();
     }
 
+    /** Returns the heap of the layout of {@code request}, which its holder reserves, since the cache may not keep it. */
+    long estimateBytes(SeriesRequest request) {
+        TableSnapshot table = request.snapshot();
+        long seriesCount = countSeries(request);
+        long rowCount = table.sumStoredRows() / Math.max(1, table.series().size()) * seriesCount;
+        return BYTES_PER_SERIES * seriesCount
+                + BYTES_PER_CHUNK
+                        * (1 + rowCount / cluster.catalog().getLocalState().getChunkRows());
+    }
+
+    /** Queues for the memory of planning a merged series, unless its layout is cached. */
     DerivedLayout getLayout(SeriesContext context, SeriesRequest request) {
         TableSnapshot table = request.snapshot();
         SeriesSelection selection = request.key().selection();
@@ -73,16 +100,49 @@ final class DerivedLayouts {
         RowOptionsMessage options = selection.mode() == null
                 ? null
                 : SeriesMessages.toMessage(request.key().toReadingOptions());
-        long seriesCount = selection.ids() == null
-                ? table.series().size()
-                : selection.ids().size();
-        long rowCount = table.sumStoredRows() / Math.max(1, table.series().size()) * seriesCount;
         return (DerivedLayout) cache.getValue(
                 new Key(table.id(), table.version(), selection, request.valueColumnIndex(), options),
-                BYTES_PER_SERIES * seriesCount + BYTES_PER_CHUNK * (1 + rowCount / chunkRows),
-                () -> options == null
-                        ? planOneSeries(context, selection.listOrdinals(table), chunkRows)
-                        : planMergedSeries(context, request, options, chunkRows));
+                estimateBytes(request),
+                () -> {
+                    if (options == null) {
+                        return planOneSeries(context, selection.listOrdinals(table), chunkRows);
+                    }
+                    try (var _ = reservePlanningMemory(context, request)) {
+                        return planMergedSeries(context, request, options, chunkRows);
+                    }
+                });
+    }
+
+    private static long countSeries(SeriesRequest request) {
+        List<String> ids = request.key().selection().ids();
+        return ids == null ? request.snapshot().series().size() : ids.size();
+    }
+
+    private MemoryBudget.Reservation reservePlanningMemory(SeriesContext context, SeriesRequest request) {
+        SeriesDictionary series = request.snapshot().series();
+        long seriesCount = countSeries(request);
+        long byteCount = PLANNING_BYTES_PER_SERIES * seriesCount
+                + PLANNING_BYTES_PER_ID * series.size()
+                + extents.estimateTaskBytes(seriesCount);
+        // A share of its own leaves room for the owner's sessions.
+        String user = request.owner() + " (plans)";
+        if (byteCount < MIN_QUEUED_BYTES) {
+            return budget.chargeBytes(user, PURPOSE, byteCount);
+        }
+        long heapBytes = MemoryBudget.HEAP_DIVISOR * budget.getCapacityBytes();
+        long maxBytes = heapBytes / 8 * 5 - series.getHeapBytes();
+        if (byteCount > maxBytes) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "merging %d series needs %d MiB, over the limit of %d MiB for a coordinator's heap of %d MiB; select fewer with series_ids, or give the coordinators a larger heap"
+                            .formatted(seriesCount, Math.ceilDiv(byteCount, 1 << 20), maxBytes >> 20, heapBytes >> 20));
+        }
+        context.setWaitingForMemory(true);
+        try {
+            return budget.reserveStep(user, PURPOSE, byteCount, request.waitTimeout());
+        } finally {
+            context.setWaitingForMemory(false);
+        }
     }
 
     private DerivedLayout planMergedSeries(

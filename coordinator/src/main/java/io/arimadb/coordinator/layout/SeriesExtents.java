@@ -2,14 +2,13 @@ package io.arimadb.coordinator.layout;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Maps;
 import com.google.common.collect.RangeMap;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
@@ -40,10 +39,12 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,6 +66,9 @@ final class SeriesExtents {
 
     private static final int MIN_TASK_SERIES_COUNT = 64;
     private static final int MAX_TASK_SERIES_COUNT = 4096;
+
+    /** An item and its result, as messages. */
+    private static final long TASK_BYTES_PER_SERIES = 400;
 
     private static final Interner<TimeGrid> CALENDARS = Interners.newWeakInterner();
 
@@ -145,7 +149,21 @@ final class SeriesExtents {
                 .build();
     }
 
-    /** Returns an extent for each of {@code ordinals}, which are in the order of the merged series. */
+    /** Returns the heap of the running tasks that describe {@code seriesCount} series. */
+    long estimateTaskBytes(long seriesCount) {
+        return TASK_BYTES_PER_SERIES
+                * Math.min(seriesCount, (long) chooseConcurrency(seriesCount) * MAX_TASK_SERIES_COUNT);
+    }
+
+    /** Sets no limit of its own if all {@code seriesCount} series can be in running tasks at once. */
+    private int chooseConcurrency(long seriesCount) {
+        int fullTaskCount = batches.chooseConcurrency(TASK_BYTES_PER_SERIES * MAX_TASK_SERIES_COUNT);
+        return seriesCount <= (long) fullTaskCount * MAX_TASK_SERIES_COUNT
+                ? batches.chooseConcurrency(1)
+                : fullTaskCount;
+    }
+
+    /** Returns an extent for each of {@code ordinals}, which are in the order of the merged series. The caller has reserved them and their tasks. */
     List<Extent> describeSeries(SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals) {
         List<Extent> extents = describeWithOptions(context, columnIndex, options, ordinals);
         CommonInterval common = CommonInterval.find(
@@ -194,15 +212,12 @@ final class SeriesExtents {
         for (int ordinal = 0; ordinal < table.series().size(); ordinal++) {
             extents.add(changedPartitions.get(ordinal) == null ? earlier.findExtent(ordinal) : null);
         }
-        ListMultimap<Integer, SeriesItem> itemsByOwner = ArrayListMultimap.create();
+        Map<Integer, ImmutableIntArray.Builder> ordinalsByOwner = new HashMap<>();
         for (int index = 0; index < ordinals.length; index++) {
-            int ordinal = ordinals[index];
-            if (extents.get(ordinal) == null) {
-                itemsByOwner.put(
-                        ownerIds[index],
-                        createItem(table, ordinal, earlier, changedPartitions)
-                                .setEstimatedRowCount(1 + earlier.estimateRowCount(ordinal, meanRowCount))
-                                .build());
+            if (extents.get(ordinals[index]) == null) {
+                ordinalsByOwner
+                        .computeIfAbsent(ownerIds[index], _ -> ImmutableIntArray.builder())
+                        .add(ordinals[index]);
             }
         }
         SeriesBatchRequest.Builder template = SeriesBatchRequest.newBuilder()
@@ -211,7 +226,14 @@ final class SeriesExtents {
                 .setColumns(SeriesSchemas.toMessage(table.schema(), columnIndex))
                 .setMaxRowCount(MAX_ROW_COUNT);
         template.getModelBuilder().setOrder(Order.of(0, 0, 0).toString()).setRowOptions(options);
-        describeItems(new SeriesBatches.Operation(context, template.build(), BYTES_PER_SERIES), itemsByOwner, extents);
+        describeItems(
+                new SeriesBatches.Operation(context, template.build(), BYTES_PER_SERIES),
+                Maps.transformValues(ordinalsByOwner, builder -> builder.build().asList()),
+                ordinal -> createItem(table, ordinal, earlier, changedPartitions)
+                        .setEstimatedRowCount(1 + earlier.estimateRowCount(ordinal, meanRowCount))
+                        .build(),
+                chooseConcurrency(ordinals.length),
+                extents);
         Entry entry = new Entry(table.version(), extents, new TrackedChanges(table.version(), times));
         int[] finalOwnerIds = assignOwners(table, ordinals, entry, meanRowCount);
         List<Extent> selected = new ArrayList<>();
@@ -258,10 +280,12 @@ final class SeriesExtents {
         return item;
     }
 
-    /** Sets the element of {@code extents} at the ordinal of each item. */
+    /** Sets the element of {@code extents} at each of the ordinals. */
     private void describeItems(
             SeriesBatches.Operation operation,
-            ListMultimap<Integer, SeriesItem> itemsByOwner,
+            Map<Integer, List<Integer>> ordinalsByOwner,
+            Function<Integer, SeriesItem> itemFactory,
+            int concurrency,
             List<@Nullable Extent> extents) {
         TableSnapshot table = operation.context().getSnapshot();
         KeyCodec codec = table.schema().getKeyCodec();
@@ -271,18 +295,21 @@ final class SeriesExtents {
         int taskSize = batches.usesCorners()
                 ? MAX_TASK_SERIES_COUNT
                 : Math.clamp(MAX_TASK_RANGE_COUNT / (partitionCount + 1), MIN_TASK_SERIES_COUNT, MAX_TASK_SERIES_COUNT);
-        List<Map.Entry<Integer, List<SeriesItem>>> tasks = new ArrayList<>();
-        for (int ownerId : itemsByOwner.keySet()) {
-            Lists.partition(itemsByOwner.get(ownerId), taskSize).forEach(items -> tasks.add(Map.entry(ownerId, items)));
-        }
+        List<Map.Entry<Integer, List<Integer>>> tasks = new ArrayList<>();
+        ordinalsByOwner.forEach((ownerId, ordinals) ->
+                Lists.partition(ordinals, taskSize).forEach(part -> tasks.add(Map.entry(ownerId, part))));
         // The running tasks would otherwise have few owners.
         Collections.shuffle(tasks, new Random(0));
         Interner<String> intervals = Interners.newStrongInterner();
         try (Stream<Map.Entry<Integer, List<SeriesResult>>> results = batches.mapBatches(
-                operation,
                 tasks.iterator(),
-                false,
-                task -> Map.entry(task.getKey(), batches.runBatch(operation, task.getValue(), task.getKey())))) {
+                concurrency,
+                task -> Map.entry(
+                        task.getKey(),
+                        batches.runBatch(
+                                operation,
+                                task.getValue().stream().map(itemFactory).toList(),
+                                task.getKey())))) {
             results.forEach(task -> task.getValue()
                     .forEach(result ->
                             extents.set(result.getOrdinal(), toExtent(table, result, task.getKey(), intervals))));

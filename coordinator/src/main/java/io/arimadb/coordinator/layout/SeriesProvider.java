@@ -163,7 +163,13 @@ public final class SeriesProvider implements SeriesSource {
                 request.snapshot().schema().hasSeriesColumn() ? getDerivedLayout(context, request) : null;
         List<CountedInterval> intervals = planIntervals(context, request, derived);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
-        memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
+        long layoutBytes = derived == null || derived.merged() == null ? 0 : derivedLayouts.estimateBytes(request);
+        try (var _ = ledger.getBudget().chargeBytes("(queued layouts)", "a merged series", layoutBytes)) {
+            memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
+        }
+        if (layoutBytes > 0) {
+            memory.holdBytes(layoutBytes);
+        }
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), this::getLiveWorkers);
         RegressorTable regressors = RegressorTables.readTable(cluster, context, memory, request);

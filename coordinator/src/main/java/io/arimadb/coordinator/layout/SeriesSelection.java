@@ -34,9 +34,11 @@ public record SeriesSelection(
         return equals(NONE) && table.series().size() > 0 ? ofOrdinal(table, 0) : this;
     }
 
-    /** Returns this selection of a fit that stored {@code mergedSeriesCount}, without the series that its table has got since. */
-    public SeriesSelection omitLaterSeries(int mergedSeriesCount) {
-        return ids == null && mergedSeriesCount > 0 ? new SeriesSelection(null, mode, mergedSeriesCount) : this;
+    /** Returns this selection without the series that its table has got since it had {@code seriesCount}, which is 0 if unknown. */
+    public SeriesSelection omitLaterSeries(int seriesCount) {
+        return ids == null && seriesCount > 0
+                ? new SeriesSelection(null, mode, Math.min(ordinalLimit, seriesCount))
+                : this;
     }
 
     /** Throws unless the selection gives one series of values on {@code table}. */
@@ -45,7 +47,9 @@ public record SeriesSelection(
             checkNone(table.name());
             return;
         }
-        checkSeriesCount(table.name(), ids == null ? table.series().size() : listOrdinals(table).length);
+        checkSeriesCount(
+                table.name(),
+                ids == null ? Math.min(ordinalLimit, table.series().size()) : listOrdinals(table).length);
     }
 
     /** Throws unless this suits a table of one series. */
@@ -91,10 +95,6 @@ public record SeriesSelection(
                         .mapToObj(ordinal -> Map.entry(table.series().getEncodedId(ordinal), ordinal))
                         .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
                         .mapToInt(Map.Entry::getValue);
-    }
-
-    public int[] listOrdinalsById(TableSnapshot table) {
-        return streamOrdinalsById(table).toArray();
     }
 
     /** Selects the series at {@code ordinal} alone. */

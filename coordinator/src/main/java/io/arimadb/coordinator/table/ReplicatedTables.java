@@ -120,7 +120,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                 scan, reader.listBlocks(), request, budget.openReservation(user, "a table scan"), reclaimer);
     }
 
-    IdleMemoryReclaimer getReclaimer() {
+    public IdleMemoryReclaimer getReclaimer() {
         return reclaimer;
     }
 

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.fit;
 
 import com.google.common.reflect.Reflection;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.rpc.NodeAddress;
@@ -71,7 +72,11 @@ final class DriverCluster implements AutoCloseable {
         return new SearchDriver(
                 catalog,
                 new DriverClient(
-                        catalog, new WorkerDirectory(channels).getScheduler(), () -> 1, id -> getChannel(0, id)),
+                        catalog,
+                        new WorkerDirectory(channels).getScheduler(),
+                        () -> 1,
+                        id -> getChannel(0, id),
+                        new MemoryBudget(1 << 26)),
                 LocalSeriesSource::new,
                 shortSearches,
                 Duration.ofMinutes(2),
@@ -97,7 +102,8 @@ final class DriverCluster implements AutoCloseable {
                 () -> sources.get(id),
                 shortSearches,
                 Duration.ofMinutes(2),
-                new CrashHistory(dataDirectory));
+                new CrashHistory(dataDirectory),
+                new MemoryBudget(1 << 26));
         serversById.put(id, RpcServer.start("127.0.0.1", 0, null, service.getRpcServices()));
         return service;
     }

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
@@ -78,7 +79,8 @@ class FitServiceTest {
                 () -> source,
                 new ScriptedShortSearches(),
                 TIMEOUT,
-                new CrashHistory(dataDirectory));
+                new CrashHistory(dataDirectory),
+                new MemoryBudget(1 << 26));
         server = RpcServer.start("127.0.0.1", 0, null, fits.getRpcServices());
         createTable("load", 1000);
     }
@@ -140,7 +142,8 @@ class FitServiceTest {
                 () -> source,
                 new ScriptedShortSearches(),
                 TIMEOUT,
-                new CrashHistory(dataDirectory));
+                new CrashHistory(dataDirectory),
+                new MemoryBudget(1 << 26));
         SearchRequest request = createRequest(ADMINISTRATOR, "load", "value", "(1,0,0)")
                 .withArgument(SearchOptions.REQUEST_ID, "nightly");
         long firstId = follower.submitSearch(request);

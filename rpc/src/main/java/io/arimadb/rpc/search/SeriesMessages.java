@@ -15,10 +15,12 @@ import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.chunk.RegressionMessages;
+import io.arimadb.rpc.proto.AnalysisResult;
 import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SearchSpecMessage;
 import io.arimadb.rpc.proto.SeriesColumnsMessage;
+import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.util.List;
@@ -28,6 +30,14 @@ import java.util.stream.IntStream;
 /** Converts between the messages of {@code series_tasks.proto} and the types that they carry. */
 public final class SeriesMessages {
     private SeriesMessages() {}
+
+    /** Returns the gaps, estimates and residuals of {@code result}, whose number depends on the series' rows. */
+    public static long countElements(SeriesResult result) {
+        AnalysisResult analysis = result.getAnalysis().getResult();
+        return (long) analysis.getDefects().getEarliestCount()
+                + analysis.getEstimates().getPage().getKeysCount()
+                + result.getResiduals().getTimesCount();
+    }
 
     public static SeriesColumnsMessage toMessage(SeriesColumns columns, ColumnType timeType, int valueColumnIndex) {
         return SeriesColumnsMessage.newBuilder()

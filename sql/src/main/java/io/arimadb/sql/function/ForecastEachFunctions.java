@@ -1,9 +1,6 @@
 package io.arimadb.sql.function;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -27,8 +24,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -98,6 +93,10 @@ final class ForecastEachFunctions {
         Forecaster.checkArguments(stepCount, level);
         VarianceMode varianceMode = getVarianceMode(call);
         SeriesModels models = openModels(call);
+        if (!hasMergedFit(call)) {
+            // Each model names its own table of regressors, which a cursor reads only when it reaches that model.
+            models.view().pinAllTables();
+        }
         Function<Iterator<SeriesAnalyses.Model>, Stream<SeriesAnalyses.Result<Forecast>>> analysis;
         if (readsRows(call)) {
             SeriesAnalyses.Source source = models.pinSource(scope).orElse(null);
@@ -121,31 +120,23 @@ final class ForecastEachFunctions {
                 models.estimateSeriesCount() * stepCount,
                 () -> models.analyzeModels(rows -> hasMergedFit(call)
                                 ? analysis.apply(rows)
-                                : addRegressions(call, models, rows, analysis))
+                                : addRegressions(call, models, analysis.apply(rows)))
                         .flatMap(result -> listSteps(result, zone)));
     }
 
-    /** {@code analysis} gives one result for each of {@code rows}, in their order. A series whose regressors lack a future value gets that error. */
+    /** A series whose regressors lack a future value gets that error. */
     private static Stream<SeriesAnalyses.Result<Forecast>> addRegressions(
-            FunctionCall call,
-            SeriesModels models,
-            Iterator<SeriesAnalyses.Model> rows,
-            Function<Iterator<SeriesAnalyses.Model>, Stream<SeriesAnalyses.Result<Forecast>>> analysis) {
+            FunctionCall call, SeriesModels models, Stream<SeriesAnalyses.Result<Forecast>> results) {
         RegressionForecasts regressions = new RegressionForecasts(
                 call.scope(),
                 models.view(),
                 call.findArgument("future_table", String.class).orElse(null));
-        Queue<SeriesAnalyses.Model> pendingModels = new ConcurrentLinkedQueue<>();
-        return analysis.apply(Iterators.filter(rows, pendingModels::add)).map(result -> {
-            SeriesAnalyses.Model model = pendingModels.remove();
-            checkState(
-                    model.seriesId().equals(result.seriesId()),
-                    "the forecast of series %s is missing",
-                    model.seriesId());
+        return results.map(result -> {
+            SeriesAnalyses.Model model = result.model();
             try {
                 return result.value() instanceof Forecast errors
                         ? new SeriesAnalyses.Result<>(
-                                result.seriesId(),
+                                model,
                                 regressions.addRegression(
                                         model.readRequest(),
                                         model.seriesId(),
@@ -157,7 +148,7 @@ final class ForecastEachFunctions {
                 if (e.getCode() != ErrorCode.NULL_VALUE_NOT_ALLOWED) {
                     throw e;
                 }
-                return new SeriesAnalyses.Result<>(result.seriesId(), null, e.getMessage());
+                return new SeriesAnalyses.Result<>(model, null, e.getMessage());
             }
         });
     }

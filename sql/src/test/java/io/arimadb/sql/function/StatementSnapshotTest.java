@@ -84,6 +84,22 @@ class StatementSnapshotTest extends SqlTestBase {
     }
 
     @Test
+    void cursorOverForecastsPinsTheirRegressorTableBeforeItsFirstFetch() throws SQLException {
+        Catalog catalog = coordinator.getCatalog();
+        execute("SELECT arima_generate('u', 200, series_count => 2)");
+        execute(
+                "DROP TABLE t; CREATE TABLE t AS SELECT 1800::bigint * i AS ts, sin(i) AS x FROM generate_series(0, 300) i");
+        execute(
+                "SELECT * FROM arima_fit_each('u', 'value', '(1,0,0)', 'cursor_models', regressors => ARRAY['x'], regressor_table => 't')");
+        long lastTransactionId = catalog.read().getLastTransactionId();
+
+        execute("BEGIN; DECLARE forecasts CURSOR FOR SELECT * FROM arima_forecast_each('cursor_models', 1)");
+
+        awaitPinAfter(lastTransactionId);
+        execute("ROLLBACK; DROP TABLE cursor_models");
+    }
+
+    @Test
     void nestedFitIsAnalyzedOnATableRecreatedAfterTheSnapshot() throws SQLException {
         assertAnalysisReadsTableCreatedAfterSnapshot();
     }

@@ -9,12 +9,14 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TimeSlicer;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.rpc.search.TaskResources;
 import io.arimadb.storage.KeyCodec;
@@ -27,6 +29,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One {@link SeriesBatchRequest}: counts its series' rows, reads as many series at once as its memory allows, and computes on each in turn. */
 final class SeriesBatch {
@@ -43,14 +46,21 @@ final class SeriesBatch {
     private final TimeSlicer slicer;
     private final MemoryBudget budget;
     private final Map<Integer, SeriesResult.Builder> resultsByIndex = new TreeMap<>();
+    private long remainingElementCount;
 
-    SeriesBatch(SeriesBatchRequest request, ReadingsReader reader, TimeSlicer slicer, MemoryBudget budget) {
+    SeriesBatch(
+            SeriesBatchRequest request,
+            @Nullable RegressorTable regressorTable,
+            ReadingsReader reader,
+            TimeSlicer slicer,
+            MemoryBudget budget) {
         this.request = request;
         this.slicer = slicer;
         this.budget = budget;
         this.reader = reader;
         codec = BlockMessages.fromMessage(request.getKeyCodec());
-        operation = new SeriesOperation(request);
+        operation = new SeriesOperation(request, regressorTable);
+        remainingElementCount = request.hasMaxElementCount() ? request.getMaxElementCount() : Long.MAX_VALUE;
         times = codec.coverPartitionTimes(request.getItemsList().stream()
                 .map(operation::getTimes)
                 .reduce(TimeRange::span)
@@ -114,7 +124,7 @@ final class SeriesBatch {
             List<SeriesResult> results = slicer.call(
                     request.getRows().getQueueKey(),
                     () -> itemIndexes.stream()
-                            .map(index -> computeSeries(request.getItems(index), columns))
+                            .map(index -> limitResult(computeSeries(request.getItems(index), columns)))
                             .toList());
             Streams.forEachPair(
                     itemIndexes.stream(),
@@ -133,6 +143,18 @@ final class SeriesBatch {
                     .computeResult(item, readings.getFirst(), readings.subList(1, readings.size()), resources)
                     .build();
         }
+    }
+
+    /** Replaces a result for which the response has no room with its size. */
+    private SeriesResult limitResult(SeriesResult result) {
+        long elementCount = SeriesMessages.countElements(result);
+        if (elementCount > remainingElementCount) {
+            return SeriesResult.newBuilder()
+                    .setOmittedElementCount(elementCount)
+                    .build();
+        }
+        remainingElementCount -= elementCount;
+        return result;
     }
 
     private long estimateBytes(long rowCount, long maxSeriesRowCount) {

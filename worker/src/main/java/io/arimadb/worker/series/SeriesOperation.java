@@ -55,11 +55,11 @@ final class SeriesOperation {
     private final @Nullable SearchSpec spec;
     private final @Nullable RegressorTable regressorTable;
 
-    SeriesOperation(SeriesBatchRequest request) {
+    SeriesOperation(SeriesBatchRequest request, @Nullable RegressorTable regressorTable) {
         this.request = request;
         columns = SeriesMessages.toColumns(request.getColumns());
         spec = request.hasSearch() ? SeriesMessages.toSpec(request.getSearch()) : null;
-        regressorTable = request.hasRegressorTable() ? RegressionMessages.toTable(request.getRegressorTable()) : null;
+        this.regressorTable = regressorTable;
     }
 
     /** Returns a range that has all times that the operation on {@code item} reads. */
@@ -79,8 +79,9 @@ final class SeriesOperation {
     }
 
     long estimateBytes(long rowCount) {
-        // The table exists as a message and as an array.
-        return 2L * request.getRegressorTable().getCells().size()
+        // The table exists as an array, which outlives its eviction from the cache, and maybe as a message.
+        return (regressorTable == null ? 0 : (long) Double.BYTES * regressorTable.cells().length)
+                + request.getRegressorTable().getCells().size()
                 + (spec == null
                         ? ShortSearch.estimateBytes(rowCount) * (1 + request.getRegressorColumnIndexesCount())
                         : ShortSearch.estimateBytes(rowCount, spec, 1));

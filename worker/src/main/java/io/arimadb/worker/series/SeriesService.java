@@ -1,19 +1,24 @@
 package io.arimadb.worker.series;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TimeSlicer;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.RegressionMessages;
 import io.arimadb.rpc.proto.ActivityRequest;
 import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.RegressorTableMessage;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
@@ -30,6 +35,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The worker's side of {@code series_tasks.proto}. */
 public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase implements AutoCloseable {
@@ -40,6 +46,9 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     private final FitBlockWriter fitWriter;
     private final int coreCount;
 
+    /** By digest. */
+    private final BudgetedCache regressorTables;
+
     public SeriesService(ReadingsReader reader, WorkerDirectory directory, FairExecutor executor, MemoryBudget budget) {
         peers = new ChunkClient(directory);
         this.reader = reader;
@@ -47,6 +56,7 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
         slicer = new TimeSlicer(executor);
         fitWriter = new FitBlockWriter(new BlockWriter(directory), executor, budget);
         coreCount = executor.getThreadCount();
+        regressorTables = new BudgetedCache(budget, "the regressor tables of series", budget.getMaxShareBytes() / 4);
     }
 
     @Override
@@ -80,14 +90,39 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     @Override
     public void close() {
         slicer.close();
+        regressorTables.close();
     }
 
     private SeriesBatchResponse computeBatch(SeriesBatchRequest request) {
         if (request.hasDescribeExtent()) {
             return new ExtentBatch(request, reader.getCopies(), budget).computeResponse(peers);
         }
-        SeriesBatchResponse response = new SeriesBatch(request, reader, slicer, budget).computeResponse(peers);
+        RegressorTable regressorTable = findRegressorTable(request);
+        boolean lacksTable =
+                regressorTable == null && !request.getRegressorTableDigest().isEmpty();
+        if (lacksTable || request.getItemsCount() == 0) {
+            return SeriesBatchResponse.newBuilder()
+                    .setLacksRegressorTable(lacksTable)
+                    .build();
+        }
+        SeriesBatchResponse response =
+                new SeriesBatch(request, regressorTable, reader, slicer, budget).computeResponse(peers);
         return request.hasOutput() ? fitWriter.writeFits(request, response) : response;
+    }
+
+    private @Nullable RegressorTable findRegressorTable(SeriesBatchRequest request) {
+        ByteString digest = request.getRegressorTableDigest();
+        if (!request.hasRegressorTable()) {
+            return (RegressorTable) regressorTables.findValue(digest).orElse(null);
+        }
+        RegressorTableMessage message = request.getRegressorTable();
+        return digest.isEmpty()
+                ? RegressionMessages.toTable(message)
+                : (RegressorTable) regressorTables.getValue(
+                        // A parsed field may be a view of the whole request.
+                        ByteString.copyFrom(digest.toByteArray()),
+                        message.getCells().size(),
+                        () -> RegressionMessages.toTable(message));
     }
 
     private List<FitOutcome> fitOrders(ShortSearchRequest request) {

@@ -59,7 +59,8 @@ class BlockGenerationTest {
 
         List<WrittenBlock> written = new ArrayList<>();
         servers.createStub(0).generateBlocks(createRequest(series, 1, 2)).forEachRemaining(written::add);
-        // A budget with room for one block forces one pass for each block. Block 2 is a retry, which must give the same bytes.
+        // A budget with room for one block forces one pass for each block. Block 2 is a retry, which must give the same
+        // bytes.
         new BlockGenerator(servers.createWriter(), servers.getExecutor(), new MemoryBudget(18 << 20))
                 .generateBlocks(createRequest(series, 0, 2), written::add);
 

@@ -1,0 +1,24 @@
+# The nightly forecast
+
+## Problem
+
+`CREATE TABLE ... AS SELECT ... FROM arima_forecast_each('models', from_newest_rows => true)` on 150,000 meters and 100 workers was canceled after 150 s, with the workers 81% idle. The goal is 20 s.
+On one machine it was faster than that, so the causes had to be round trips or placement.
+
+| Cause | Evidence |
+|---|---|
+| `arima_fit_each` writes one small block for each task, about 8,800 here. An ordered scan prefetched 4 KiB of each, and read the rest in sequential round trips. The call scans its models twice | All ten thread dumps of a run of 60 s were in that scan |
+| The results are in order, so the 200 running tasks were on 3,400 consecutive series, which a few workers store | Read in the code. The run of 150 s had 51,000 calls that count keys for 5,600 that forecast |
+| One thread makes all rows, and a request for each model | 54 microseconds a series on a busy machine, so 8 s at full size, beside DuckDB's share |
+
+## Decisions
+
+While the blocks of an ordered scan do not overlap, their first pages grow to 192 KiB, so that 64 whole small blocks are in flight.
+
+| Option for the tasks | Outcome |
+|---|---|
+| Read only the last rows of a series | Rejected. A gap or an invalid value anywhere changes the result |
+| Return the series in any order | Rejected. The models still arrive in order, and programs may rely on it |
+| **Read ahead until each worker has its own series** | Chosen. The window grows only while the consumer waits and a slot is free, and only with optional memory |
+
+A forecast of 48 steps takes about 6 KB in the window, so a heap of 4.8 GiB covers 110,000 series. When the window cannot grow, idle workers take batches from all holders in turn. The requests are now built on the tasks' threads.

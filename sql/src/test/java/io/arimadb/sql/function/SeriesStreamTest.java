@@ -1,0 +1,58 @@
+package io.arimadb.sql.function;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.sql.EmbeddedCluster;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The functions that stream the results of many series. */
+class SeriesStreamTest extends KeyedTableTestBase {
+    /** A task of short series also gets 30 with 400 gaps each, and one that exceeds a chunk. */
+    @Test
+    void gapsAndFillsOfSkewedSeriesAreCompleteAndInOrder() throws SQLException {
+        execute("""
+        INSERT INTO t SELECT lpad(m::text, 4, '0'), timestamp '2024-01-01' + (i + i / 3) * interval '1 hour', sin(i * i + m)
+        FROM generate_series(1, 2000) a(m), generate_series(0, 1502) b(i)
+        WHERE i < CASE WHEN m = 20 THEN 1503 WHEN m BETWEEN 5 AND 35 THEN 1002 WHEN m % 50 = 0 THEN 30 ELSE 3 END""");
+        List<String> expectedRows = queryRows("""
+        SELECT meter_id, ts - interval '1 hour' FROM (SELECT *, lag(ts) OVER (PARTITION BY meter_id ORDER BY ts) AS previous FROM t) s
+        WHERE ts - previous > interval '1 hour' ORDER BY 1, 2""");
+        execute("SELECT * FROM arima_fit_each('t', 'value', '(1,0,0)', 'models')");
+
+        assertThat(queryRows("SELECT series_id, first_time FROM arima_gaps('t', 'value')"))
+                .hasSize(30 * 333 + 500 + 40 * 9)
+                .isEqualTo(expectedRows);
+        assertThat(queryRows("SELECT series_id, time FROM arima_fill_each('models') WHERE error IS NULL ORDER BY 1, 2"))
+                .isEqualTo(expectedRows);
+    }
+
+    @Test
+    void idleCursorReturnsItsMemoryAndContinues() throws SQLException {
+        execute("SELECT * FROM arima_generate('u', 2000, series_count => 40, ar => '{0.5}')");
+        execute("SELECT * FROM arima_fit_each('u', 'value', '(1,0,0)', 'models')");
+        String query =
+                "SELECT series_id, step, forecast FROM arima_forecast_each('models', 2000, from_newest_rows => true)";
+        List<String> expectedRows = queryRows(query);
+        MemoryBudget budget = EmbeddedCluster.getShared().getCoordinator().getMemoryBudget();
+        List<String> rows = new ArrayList<>();
+        try (var _ = budget.chargeBytes("another user", "a test", budget.getCapacityBytes() / 3)) {
+            execute("BEGIN; DECLARE forecasts CURSOR FOR " + query);
+            for (int count : List.of(1, 30_000, 49_999)) {
+                rows.addAll(queryRows("FETCH %d FROM forecasts".formatted(count)));
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> budget.getUserBytes(UserIdentity.FIRST_ADMINISTRATOR) < 3 << 19);
+            }
+        } finally {
+            execute("ROLLBACK");
+        }
+
+        assertThat(rows).hasSize(80_000).isEqualTo(expectedRows);
+    }
+}
