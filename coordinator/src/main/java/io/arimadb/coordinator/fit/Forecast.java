@@ -5,6 +5,7 @@ import io.arimadb.model.grid.Schedule;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.storage.ColumnType;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,16 @@ public record Forecast(
     /** Returns the time of {@code step} as a key of {@code timeColumnType}. */
     public long getKey(ForecastStep step) {
         return schedule == null ? grid.getKeyAfter(lastKey, step.step()) : schedule.getKeyAfter(lastKey, step.step());
+    }
+
+    /** Returns the times of all steps. */
+    public long[] listKeys() {
+        return schedule == null
+                ? steps.stream().mapToLong(this::getKey).toArray()
+                : LongStream.iterate(lastKey, key -> schedule.getKeyAfter(key, 1))
+                        .skip(1)
+                        .limit(steps.size())
+                        .toArray();
     }
 
     public Forecast withSteps(List<ForecastStep> newSteps) {

@@ -44,7 +44,16 @@ final class GridReader {
                 ? LongStream.range(gridIndex, gridIndex + count)
                         .map(grid::getKey)
                         .toArray()
-                : series.readKeys(rowIndex, count);
+                : Arrays.stream(series.readKeys(rowIndex, count)).map(this::findGridTime).toArray();
+    }
+
+    /** A row keeps its own time only if it has no grid time, which requires that the rows count as consecutive. */
+    private long findGridTime(long key) {
+        if (grid.kind() == TimeGrid.Kind.NONE) {
+            return key;
+        }
+        long index = grid.getIndex(key);
+        return grid.isDistant(key, index) ? key : grid.getKey(index);
     }
 
     /** Returns the next {@code count} values, with NaN for a missing reading. */

@@ -12,6 +12,7 @@ import io.arimadb.model.readings.TimeGrid;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -125,6 +126,38 @@ class ScheduleTest {
 
         assertThatThrownBy(() -> toSeries(keys, KeyType.TIMESTAMPTZ, OnGap.CONSECUTIVE))
                 .hasMessageContaining("set time_zone");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Europe/Berlin, 30, 22, 6",
+        "Europe/Berlin, 60, 2, 3",
+        "Europe/Berlin, 15, 3, 2",
+        "America/New_York, 60, 18, 2",
+        "America/Santiago, 30, 23, 1",
+        "Australia/Lord_Howe, 30, 20, 4"
+    })
+    void nightScheduleFollowsElapsedTimeAcrossClockChanges(String zoneId, int minuteCount, int firstHour, int endHour) {
+        ZonedDateTime start = MONDAY.atStartOfDay(ZoneId.of(zoneId));
+        long[] keys = LongStream.range(0, 800 * 1440 / minuteCount)
+                .mapToObj(index -> start.plusMinutes(index * minuteCount))
+                .filter(time -> Math.floorMod(time.getHour() - firstHour, 24) < Math.floorMod(endHour - firstHour, 24))
+                .mapToLong(time -> time.toEpochSecond() * 1_000_000)
+                .toArray();
+        int rowCount = keys.length / 16;
+        TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, minuteCount * 60_000_000L, 0, TimeGrid.MICROS_PER_DAY, 0, "");
+
+        Schedule schedule = ScheduleInference.chooseSchedule(grid, Arrays.copyOf(keys, rowCount), ZoneId.of(zoneId));
+
+        long[] expectedKeys = Arrays.copyOfRange(keys, rowCount, keys.length);
+        assertThat(IntStream.rangeClosed(1, expectedKeys.length)
+                        .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .toArray())
+                .isEqualTo(expectedKeys);
+        assertThat(IntStream.range(rowCount - 1, keys.length - 1)
+                        .mapToLong(row -> schedule.getKeyAfter(keys[row] - 3_000_000, 1))
+                        .toArray())
+                .isEqualTo(expectedKeys);
     }
 
     @Test

@@ -212,7 +212,7 @@ final class ForecastFunctions {
     static List<ForecastRow> listRows(Forecast forecast, ZoneId timeZone) {
         var converter = new TimeConverter(forecast.timeColumnType(), timeZone);
         // A time out of range fails the call before any row is returned.
-        long[] keys = forecast.steps().stream().mapToLong(forecast::getKey).toArray();
+        long[] keys = forecast.listKeys();
         return Lists.transform(forecast.steps(), step -> new ForecastRow(step, keys[step.step() - 1], converter));
     }
 }

@@ -42,7 +42,7 @@ final class RegressionForecasts {
         if (spec == null) {
             return errors;
         }
-        long[] keys = errors.steps().stream().mapToLong(errors::getKey).toArray();
+        long[] keys = errors.listKeys();
         ColumnType timeType = errors.timeColumnType();
         double[] effects = reader.computeEffects(
                 new RegressorReader.Series(

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BacktestFunctionsTest extends KeyedTableTestBase {
     private static final String TIME_TO = ", time_to => '2024-01-20 23:00'";
@@ -55,6 +56,20 @@ class BacktestFunctionsTest extends KeyedTableTestBase {
                         .formatted(sums, fitId, grouping)))
                 .isEqualTo(queryRows(
                         "SELECT %d, %s FROM arima_backtest(%s, 24, 5)".formatted(expectedCount, sums, fitId)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"likelihood", "consecutive"})
+    void groupsOfEarlyReadingsHaveTheTimesOfTheForecast(String onGap) throws SQLException {
+        execute("DROP TABLE u");
+        execute("""
+        CREATE TABLE u AS SELECT timestamp '2024-01-01' + i * interval '1 day' - (2 + i * 5 % 8) * interval '1 second' AS ts,
+            sin(i * i) AS value FROM generate_series(0, 200) i""");
+        String id = fitBestModel("u", ", time_to => '2024-06-01', on_gap => '%s'".formatted(onGap));
+
+        assertThat(queryRows("SELECT time FROM arima_backtest(%s, 7, 1, group_by => 'time') ORDER BY step".formatted(id)))
+                .isEqualTo(queryRows("SELECT time FROM arima_forecast(%s, 7) ORDER BY step".formatted(id)))
+                .startsWith("2024-06-02 00:00:00");
     }
 
     @Test

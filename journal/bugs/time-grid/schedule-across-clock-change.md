@@ -1,0 +1,13 @@
+# A forecast on a night schedule repeated an hour in spring, and omitted one in autumn
+
+**Found by** a model that tested the clients' interfaces, with street lighting from 22:00 to 06:00 under `on_gap => 'consecutive'`.
+
+**How it showed.** On 31 March the times were 01:30, 03:00, 03:30, 03:00, 03:30, 04:00, and all later steps were labeled an hour early. On 27 October the second 02:00 and 02:30 had no step.
+
+**Cause.** A schedule counted the slots of the local clock, although an interval under two hours is elapsed time. A skipped slot was mapped to the following hour, and a repeated one counted once.
+
+**Fix.** `Schedule.getKeyAfter` counts the slots at a fixed offset up to each clock change, and continues at the new one. Stored schedules are unchanged, so stored models get the right times too.
+
+**Cost.** One lookup of the next clock change for each step, which was not timed.
+
+**Test.** `ScheduleTest.nightScheduleFollowsElapsedTimeAcrossClockChanges`, in four zones over two years.
