@@ -42,7 +42,7 @@ class BacktestFunctionsTest extends KeyedTableTestBase {
                                     .formatted(call, id)))
                     .isEqualTo(queryRows("SELECT * FROM arima_backtest(%s, 24, 5, 0.8)".formatted(id)));
         }
-        assertThatThrownBy(() -> execute("SELECT * FROM " + call.replace("=> 5", "=> 50")))
+        assertThatThrownBy(() -> execute("SELECT * FROM " + call.replace("origin_count => 5", "origin_count => 50")))
                 .hasMessageContaining("too few rows");
     }
 
