@@ -21,5 +21,5 @@ requires the same exact counts with those delays, in virtual time.
 Delaying random fsyncs by 0.6 to 1.5 s did not reproduce it. Repeating the test in one JVM did, in 31 of 60 runs: once compiled, it ends within a heartbeat interval
 of the cluster's start, while the earlier workers still lack the addresses of the later ones, and so cannot copy their blocks.
 
-`InProcessCluster` now waits until every worker has every address. It also sets the minimum hedge delay until its test pauses a worker. No assertion changed.
+`InProcessCluster` now waits until every worker has every address. Four classes that assert exact placement set the minimum hedge delay, and the others hedge as a real cluster does. No assertion changed.
 A real cluster has the same second after a worker joins, and repair moves those replicas. Pushing each address at once would cost half a million messages when 1,000 workers start.

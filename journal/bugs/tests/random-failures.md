@@ -6,6 +6,7 @@ A model that reviewed 0.6.0 found these by reading. None was seen to fail. The r
 |---|---|---|
 | Four benchmark scripts and `create-fixture` signaled pids of processes that might have exited | They signal only running jobs of their shell, or a process whose arguments name their cluster's directory | shellcheck, and 20 runs of `signals.bash` on stopped and killed jobs. The scripts themselves were not run |
 | A job read the minimum hedge delay at its start, so it could keep 120 s after a test had paused a worker | `JobRun` reads the property at each check | `SchedulerTest.runningJobIsHedgedOnceTheMinimumDelayIsCleared`, 20 times |
+| `InProcessCluster` did not hedge, so no test met a hedge's surplus replicas | It hedges, except in four classes that assert exact placement | The 159 executions of the 19 classes with several workers or with maintenance passed once with a hundredth of the hedge delays, those four included |
 | `InProcessCluster.startWorker` returned before the coordinator's channel had reconnected | It waits for a response, unless the worker is paused | Two tests of `RepairTest`, 20 times each |
 | `BlockSenderTest` gave healthy writes 4 s | The test controls the sender's clock. The queue lasts 10 timeouts instead of 1.25 | 20 times |
 | `BlockReceiverTest` gave the healthy writer a lease of 1 s | Only the paused sender's lease is short | 20 times |
@@ -21,7 +22,6 @@ The product's cost is one lookup of a system property in each check for straggle
 
 | Test | State |
 |---|---|
-| `InProcessCluster` does not hedge by default | With hedging, 142 executions passed. At 75 a minute there was no time to repeat each of 103 tests 20 times, so the default is unchanged |
 | `CatchUpTest` and `DiskStallTest` assert an unchanged term in real time | They need an election timeout for each cluster, with faults that last longer by the same factor. Repeating until the term stays would be less strict |
 | `ManySeriesFaultTest` and `LikelihoodSearchTest` pass if the call ends before the kill | They should repeat the call until a kill hits it, as `DriverFaultTest` does |
 | `DriverFaults` continues with no call held, and may choose a coordinator that drives nothing | Unchanged |

@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.layout.SeriesSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -47,7 +48,6 @@ final class SearchQueue {
     /** No other owner counts with more fits against an owner's first search, which large searches thus cannot delay. */
     private static final int FAIR_SHARE_FIT_COUNT = 12;
 
-    private static final long MAX_SHORT_ROW_COUNT = 2_000_000;
     private static final long MAX_MEDIUM_ROW_COUNT = 500_000_000;
 
     private final Map<Long, Entry> entriesBySearchId = new TreeMap<>();
@@ -72,7 +72,7 @@ final class SearchQueue {
         }
 
         SizeClass getSizeClass() {
-            if (rowCount <= MAX_SHORT_ROW_COUNT) {
+            if (rowCount <= SeriesSource.MAX_SHORT_ROW_COUNT) {
                 return SizeClass.SHORT;
             }
             return rowCount <= MAX_MEDIUM_ROW_COUNT ? SizeClass.MEDIUM : SizeClass.LONG;

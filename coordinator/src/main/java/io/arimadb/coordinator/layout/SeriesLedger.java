@@ -26,13 +26,13 @@ import java.util.stream.Stream;
  * the largest step of any open series</em>. A step therefore waits only for running steps, caches and sessions. The ledger
  * never blocks; it grants or refuses (journal/bugs/memory/analysts-deadlock.md). Thread-safe.
  *
- * <p>A series that would have to queue may instead run in the <em>side pool</em>, a thirty-second of the budget that the other series
- * never hold and do not count. So a short series does not wait for one that needs the whole budget, and does not delay it.
+ * <p>A short series that would have to queue may instead run in the <em>side pool</em>, a thirty-second of the budget that the other series
+ * never hold and do not count. So it does not wait for long series, even for one that needs the whole budget, and does not delay them.
  */
 final class SeriesLedger {
     private final MemoryBudget budget;
     private final BudgetedCache cache;
-    private final KeyedSemaphore<UserIdentity> admissionQueues = new KeyedSemaphore<>(1);
+    private final KeyedSemaphore<QueueKey> admissionQueues = new KeyedSemaphore<>(1);
     private final Set<Account> accounts = new HashSet<>();
     private final Set<Account> sideAccounts = new HashSet<>();
     private final SequencedSet<Admission> queuedAdmissions = new LinkedHashSet<>();
@@ -40,6 +40,8 @@ final class SeriesLedger {
     private final AtomicInteger runningStepCount = new AtomicInteger();
     private volatile long lastProgressNanos = System.nanoTime();
     private long lastArrivalNumber;
+
+    private record QueueKey(UserIdentity owner, boolean isShort) {}
 
     /** What a series needs: {@code heldBytes} until it is closed, and room for a step of {@code stepBytes}. */
     record Demand(long heldBytes, long stepBytes) {
@@ -92,17 +94,19 @@ final class SeriesLedger {
     /** A series' position in the queue, until it is admitted or closed. */
     final class Admission implements AutoCloseable {
         private final Account account;
+        private final boolean isShort;
         private final boolean isRequeued;
 
-        private Admission(Account account, boolean isRequeued) {
+        private Admission(Account account, boolean isShort, boolean isRequeued) {
             this.account = account;
+            this.isShort = isShort;
             this.isRequeued = isRequeued;
         }
 
         /**
          * Admits the series if its demand fits, and if all that have overtaken the first in the queue still leave room for that
          * one. A new series may fill half of what other owners have left, so that admitted series can grow, and a requeued one
-         * may take what a growing one may. The caller must then resize the account's reservation to the demand.
+         * may take what a growing one may. The caller must then resize the account's reservation to {@link #getOwnBytes}.
          */
         Optional<Account> tryOpenAccount() {
             synchronized (SeriesLedger.this) {
@@ -112,9 +116,7 @@ final class SeriesLedger {
                         .toList();
                 if (fitsBeside(accounts) && first.fitsBeside(laterAccounts)) {
                     accounts.add(account);
-                } else if (account.stepBytes <= getMaxStepBytes() && canGrowInSidePool(account, account.ownBytes)) {
-                    sideAccounts.add(account);
-                } else {
+                } else if (!tryEnterSidePool()) {
                     return Optional.empty();
                 }
                 close();
@@ -127,6 +129,19 @@ final class SeriesLedger {
             synchronized (SeriesLedger.this) {
                 queuedAdmissions.remove(this);
             }
+        }
+
+        /** A new series' spare bytes are for its longest summary, which few searches need. Here it gets memory only as it grows. */
+        private boolean tryEnterSidePool() {
+            long waivedBytes = isRequeued ? 0 : account.spareBytes;
+            if (!isShort
+                    || account.stepBytes > getMaxStepBytes()
+                    || !canGrowInSidePool(account, account.ownBytes - waivedBytes)) {
+                return false;
+            }
+            account.spareBytes -= waivedBytes;
+            account.ownBytes -= waivedBytes;
+            return sideAccounts.add(account);
         }
 
         private boolean fitsBeside(Collection<Account> openAccounts) {
@@ -148,9 +163,9 @@ final class SeriesLedger {
         return cache;
     }
 
-    /** Returns one permit, which admits the series of {@code owner} in order, or short ones would starve a long one. */
-    Semaphore getAdmissionQueue(UserIdentity owner) {
-        return admissionQueues.getSemaphore(owner);
+    /** Returns one permit, which admits the short or the other series of {@code owner} in order, or small ones would starve a large one. */
+    Semaphore getAdmissionQueue(UserIdentity owner, boolean isShort) {
+        return admissionQueues.getSemaphore(new QueueKey(owner, isShort));
     }
 
     /** Returns the size of a step that has room without being part of a {@link Demand}. */
@@ -168,13 +183,14 @@ final class SeriesLedger {
         return budget.getCapacityBytes() / 16 * 15 - Math.ceilDiv(stepBytes, 2) * 3;
     }
 
-    synchronized Admission queueAdmission(UserIdentity owner, long chunkBytes, Demand demand, boolean isRequeued) {
+    synchronized Admission queueAdmission(
+            UserIdentity owner, long chunkBytes, Demand demand, boolean isShort, boolean isRequeued) {
         Account account = new Account(owner, openReservation(owner), ++lastArrivalNumber);
         account.usedBytes = chunkBytes;
         account.spareBytes = demand.heldBytes - chunkBytes;
         account.ownBytes = demand.heldBytes;
         account.stepBytes = demand.stepBytes;
-        Admission admission = new Admission(account, isRequeued);
+        Admission admission = new Admission(account, isShort, isRequeued);
         queuedAdmissions.add(admission);
         return admission;
     }
@@ -230,6 +246,10 @@ final class SeriesLedger {
             account.stepBytes = Math.max(account.stepBytes, byteCount);
         }
         return isAllowed;
+    }
+
+    synchronized long getOwnBytes(Account account) {
+        return account.ownBytes;
     }
 
     synchronized Demand getDemand(Account account) {

@@ -100,10 +100,12 @@ final class SeriesMemory implements AutoCloseable {
         long grownBytes = Math.max(unmet.heldBytes(), Math.min(unmet.heldBytes() / 2 * 3, maxGuessBytes));
         boolean isRequeued = !unmet.equals(Demand.NONE);
         Demand demand = new Demand(Math.max(chunkBytes, isRequeued ? grownBytes : expectedBytes), unmet.stepBytes());
-        Semaphore queue = isRequeued ? new Semaphore(1) : ledger.getAdmissionQueue(owner);
+        boolean isShort = rowCount <= SeriesSource.MAX_SHORT_ROW_COUNT;
+        Semaphore queue = isRequeued ? new Semaphore(1) : ledger.getAdmissionQueue(owner, isShort);
         boolean isQueued = queue.availablePermits() == 0;
         Supplier<Account> turn = () -> Blocking.callWithPermit(queue, () -> {
-            try (SeriesLedger.Admission admission = ledger.queueAdmission(owner, chunkBytes, demand, isRequeued)) {
+            try (SeriesLedger.Admission admission =
+                    ledger.queueAdmission(owner, chunkBytes, demand, isShort, isRequeued)) {
                 return admission
                         .tryOpenAccount()
                         .orElseGet(() -> callWhileWaiting(() -> pollAdmission(admission, demand)));
@@ -111,7 +113,7 @@ final class SeriesMemory implements AutoCloseable {
         });
         Account admitted = isQueued ? callWhileWaiting(turn) : turn.get();
         account = admitted;
-        waitForHeldBytes(admitted.reservation, demand.heldBytes());
+        waitForHeldBytes(admitted.reservation, ledger.getOwnBytes(admitted));
     }
 
     /** Keeps the statistic until this series is closed, even if the shared cache evicts it. */

@@ -5,6 +5,9 @@ import java.util.function.LongPredicate;
 
 /** Opens series for one driver. Thread-safe. */
 public interface SeriesSource extends AutoCloseable {
+    /** A series of at most this many rows never waits for a longer one. */
+    long MAX_SHORT_ROW_COUNT = 2_000_000;
+
     default TableSeries open(SeriesRequest request) {
         return open(request, Priority.INTERACTIVE);
     }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,16 +52,33 @@ class SeriesMemoryTest {
     }
 
     @Test
-    void shortSeriesDoesNotOvertakeItsOwnersQueuedOne() {
+    void shortSeriesOfItsOwnerNeitherWaitForAQueuedLongOneNorDelayIt() {
         SeriesMemory first = admitSeries("ann", LONG_ROW_COUNT);
         admitSeries("ann", LONG_ROW_COUNT);
         CompletableFuture<?> longAdmission = startAdmission("ann", LONG_ROW_COUNT);
-        CompletableFuture<?> shortAdmission = startAdmission("ann", 100);
 
-        assertThat(shortAdmission).isNotDone();
+        for (int index = 0; index < 20; index++) {
+            admitSeries("ann", 500_000);
+        }
+
+        assertThat(longAdmission).isNotDone();
         first.close();
         longAdmission.join();
-        shortAdmission.join();
+    }
+
+    @Test
+    void shortSeriesRunsWhileLongOnesOfManyOwnersQueue() {
+        List<CompletableFuture<?>> longAdmissions = IntStream.range(0, 12)
+                .<CompletableFuture<?>>mapToObj(index -> startAdmission("analyst" + index, LONG_ROW_COUNT))
+                .toList();
+        assertThat(longAdmissions.getLast()).isNotDone();
+
+        SeriesMemory memory = admitSeries("ann", SeriesSource.MAX_SHORT_ROW_COUNT);
+
+        assertThat(memory.getStatistic(createVersion(1), new Key(2 * MIB), () -> 1))
+                .isEqualTo(1);
+        assertThat(memory.callWithMemory("a step", memory.getMaxStepBytes(), () -> 2))
+                .isEqualTo(2);
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +38,11 @@ class ClusteringTest extends MaintenanceTestBase {
     private static final int ROW_COUNT = 16 * CHUNK_ROWS;
 
     private final Random random = new Random(1);
+
+    @BeforeEach
+    void disableHedging() {
+        InProcessCluster.disableHedging();
+    }
 
     @Test
     void scatteredCorrectionsLevelOff() throws IOException {

@@ -22,12 +22,18 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Blocks follow their replica groups when workers leave, join or change their zones. */
 class RegroupingTest extends MaintenanceTestBase {
     private static final int BLOCK_COUNT = 24;
     private static final int BLOCK_ROW_COUNT = 10;
+
+    @BeforeEach
+    void disableHedging() {
+        InProcessCluster.disableHedging();
+    }
 
     @Test
     void replacementOfAFailedMemberTakesAllItsBlocks() throws IOException {

@@ -7,6 +7,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -33,6 +34,11 @@ class SeriesClusteringTest extends MaintenanceTestBase {
             List.of(new Column("ts", ColumnType.BIGINT), new Column("meter", ColumnType.TEXT)),
             0,
             new PrimaryKey(1, TimeResolution.SECOND));
+
+    @BeforeEach
+    void disableHedging() {
+        InProcessCluster.disableHedging();
+    }
 
     @BeforeEach
     void createTable() throws IOException {

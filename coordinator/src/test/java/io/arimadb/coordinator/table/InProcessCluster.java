@@ -35,11 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 
-/**
- * One coordinator on an in-memory catalog, with real workers in this JVM. Worker ids count from 1.
- *
- * <p>No call is hedged until a worker is paused. Otherwise one slow fsync would move a replica to a spare.
- */
+/** One coordinator on an in-memory catalog, with real workers in this JVM. Worker ids count from 1. */
 public final class InProcessCluster implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -68,7 +64,6 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public InProcessCluster(Path directory, int workerCount, InMemoryCatalog catalog) throws IOException {
-        System.setProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY, Long.toString(TIMEOUT.toSeconds()));
         this.directory = directory;
         this.catalog = catalog;
         membership = new HeartbeatMembership(catalog);
@@ -80,6 +75,11 @@ public final class InProcessCluster implements AutoCloseable {
         for (int i = 0; i < workerCount; i++) {
             addWorker();
         }
+    }
+
+    /** Hedges no call until a worker is paused or a cluster is closed. A test of exact placement needs this, since one slow fsync moves a replica to a spare. */
+    public static void disableHedging() {
+        System.setProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY, Long.toString(TIMEOUT.toSeconds()));
     }
 
     public Transaction begin() {

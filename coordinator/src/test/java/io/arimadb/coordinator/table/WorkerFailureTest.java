@@ -37,6 +37,7 @@ class WorkerFailureTest {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, 4, 3);
+        InProcessCluster.disableHedging();
     }
 
     @AfterEach

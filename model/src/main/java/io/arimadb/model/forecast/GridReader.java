@@ -44,7 +44,9 @@ final class GridReader {
                 ? LongStream.range(gridIndex, gridIndex + count)
                         .map(grid::getKey)
                         .toArray()
-                : Arrays.stream(series.readKeys(rowIndex, count)).map(this::findGridTime).toArray();
+                : Arrays.stream(series.readKeys(rowIndex, count))
+                        .map(this::findGridTime)
+                        .toArray();
     }
 
     /** A row keeps its own time only if it has no grid time, which requires that the rows count as consecutive. */

@@ -67,7 +67,8 @@ class BacktestFunctionsTest extends KeyedTableTestBase {
             sin(i * i) AS value FROM generate_series(0, 200) i""");
         String id = fitBestModel("u", ", time_to => '2024-06-01', on_gap => '%s'".formatted(onGap));
 
-        assertThat(queryRows("SELECT time FROM arima_backtest(%s, 7, 1, group_by => 'time') ORDER BY step".formatted(id)))
+        assertThat(queryRows(
+                        "SELECT time FROM arima_backtest(%s, 7, 1, group_by => 'time') ORDER BY step".formatted(id)))
                 .isEqualTo(queryRows("SELECT time FROM arima_forecast(%s, 7) ORDER BY step".formatted(id)))
                 .startsWith("2024-06-02 00:00:00");
     }

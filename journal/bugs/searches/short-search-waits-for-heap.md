@@ -1,0 +1,17 @@
+# A burst of long searches delayed a short one by half a minute
+
+**Found by** a model that tested the limits of 0.6.0 (K23, `stress_k23_burst_delays_short_searches`).
+
+**How it showed.** Eight users submitted six seasonal searches each on tables of 4e6 rows, to a coordinator with a heap of 1 GiB. A ninth user's search of 500,000 rows then took 20 to 28 s instead of 0.4.
+
+**Cause.** A thread dump showed it in the queue of `SeriesLedger`, not behind any computation. A new series asks for room for its longest summary, which is 24 MiB from 262,144 rows on, and the side pool
+allowed a user 8 MiB. On a larger heap the long series fit the side pool too, and filled it. A short series also queued behind its own user's long one.
+
+**Fix.** Only short series, by the definition of the search queue, use the side pool. They enter it with their chunks' records alone, and reserve summaries as they need them. A user's short and
+long series have separate queues; the ledger already keeps later series from delaying the first in its queue.
+
+`SeriesMemoryTest.shortSeriesDoesNotOvertakeItsOwnersQueuedOne` asserted the wait that the promise forbids. Its replacement asserts its purpose, that short series cannot starve the long one, and the promise.
+
+**Cost.** A short series that outgrows a sixty-fourth of the budget while long ones fill the rest queues again, and repeats its unfinished fits. It used to queue at once.
+
+**Tests.** `SeriesMemoryTest.shortSeriesRunsWhileLongOnesOfManyOwnersQueue` and `shortSeriesOfItsOwnerNeitherWaitForAQueuedLongOneNorDelayIt`.
