@@ -11,3 +11,6 @@
 **Cost.** One lookup of the next clock change for each step, which was not timed.
 
 **Test.** `ScheduleTest.nightScheduleFollowsElapsedTimeAcrossClockChanges`, in four zones over two years.
+
+**Still open.** A grid of weekdays has the skipped hour too, in the few zones that change their clocks on a weekday. Its model's steps are local slots, so the same fix would move the daily season by an hour.
+The forecast would have to omit those steps instead (`ZonedGridTest.weekdayTimesAscendAcrossAClockChangeOnAFriday`).

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The grids of a timestamptz whose times follow a local calendar. */
 class ZonedGridTest {
@@ -305,6 +306,19 @@ class ZonedGridTest {
     private static LocalDateTime getWeekdayTime(int index, int timesPerDay) {
         int day = index / timesPerDay;
         return MONDAY.plusWeeks(day / 5).plusDays(day % 5).plusMinutes(index % timesPerDay * 1440L / timesPerDay);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a skipped local time has the key of the following hour",
+            withExceptions = AssertionError.class)
+    void weekdayTimesAscendAcrossAClockChangeOnAFriday() {
+        TimeGrid grid = new TimeGrid(
+                TimeGrid.Kind.WEEKDAYS, TimeGrid.MICROS_PER_DAY / 48, 0, TimeGrid.MICROS_PER_DAY, 0, "Africa/Cairo");
+        long lastKey = Instant.parse("2024-04-25T20:00:00Z").getEpochSecond() * 1_000_000;
+
+        assertThat(IntStream.rangeClosed(1, 12).mapToObj(step -> grid.getKeyAfter(lastKey, step)))
+                .doesNotHaveDuplicates();
     }
 
     private static Arguments createCase(
