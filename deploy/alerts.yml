@@ -14,6 +14,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No coordinator is the leader. Start a majority of them.
+      # A failed scrape removes a node's series. A job is known by its workers or its recent coordinators, and absent() covers a single one without either.
+      - alert: ArimadbCoordinatorsDown
+        expr: >
+          (count by (job) (arimadb_disk_budget_bytes or last_over_time(arimadb_leader[1d])) and on (job) up unless on (job) arimadb_leader)
+          or on () absent(arimadb_leader)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator answers. Start a majority of them.
       - alert: ArimadbZoneDown
         expr: max by (job, zone) (arimadb_workers{state="live"}) == 0
         for: 1m

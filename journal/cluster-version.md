@@ -40,7 +40,7 @@ learn of a raise at different times. A change of numerical results on workers ne
 
 `ClusterVersionTest` covers the state machine. `RollingUpgradeTest` restarts real processes with injected ranges, back and forth. `MixedReleasesTest` builds the previous
 release from the git history, and upgrades it zone by zone under the checked workload. Each mixture must give that release's bits for every kind of fit; add a new kind to its `mixed_queries.sql`, and move its commit
-forward with each new version. A recovery from a log before the raise lowers the catalog's version, although workers may have written later files: raise it again.
+forward with each new version. A recovery from a log before the raise [repeats it](bugs/recovery/recover-lowers-version.md).
 
 ## The estimator version
 

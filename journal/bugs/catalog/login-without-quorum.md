@@ -13,6 +13,15 @@ at once with `57P03`, on which libpq tries the next host. `/health` fails if wor
 **Rejected on paper.** A short timeout for the login's read would refuse clients during an election on slow disks, which takes up to 17 s. The time since the last
 successful round would refuse the first login after a pause of the process.
 
-**Cost.** A script that waits for a restarted coordinator's health must start the workers first. A coordinator that reaches a majority but not its leader still delays logins.
+**Cost.** A script that waits for a restarted coordinator's health must start the workers first.
 
 **Tests.** `LoginTest`, `MissingWorkersTest`.
+
+## A follower without a link to the leader
+
+A model that tested the catalog cut only that link (`consensus_follower_without_leader_link.py`). The follower still reached a majority, so each login took 30 s.
+
+**Fix.** A status names its sender's leader. A round also fails if another voter has a leader, and this coordinator either follows none or gets no reply from it. An election is unaffected, since no voter
+keeps a leader during one. A login that waits for the leader's entries ends in the same way (`LoginTest`).
+
+**Cost.** Two bytes in each status. Peers of release 0.6.0 name no leader, so the delay remains beside them. Open sessions of that follower still wait 30 s for each statement.

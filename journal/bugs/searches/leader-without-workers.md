@@ -13,4 +13,8 @@ message for 5 s (`WorkerReachGuard`). It still votes and follows, so the others 
 
 **Cost.** One election. If only its own log can win, the cluster has no leader for those 5 s.
 
+**Large clusters.** With 999 overloaded emulated workers, some peer always saw `replication_factor` more of them, and the leader resigned every 6 s. The 5 s now apply to a tenth of the workers,
+and a smaller share has a proportionally longer timeout: 170 s for 3 of 1,000 (`WorkerReachGuardTest`). A threshold that only grew with the cluster would never replace a leader that is cut off from all
+replicas of one block. The cost is that such a leader stays for that longer time. The change was not run on a large cluster.
+
 **Other options.** Withdrawing from Raft as for a stalled disk would cost the majority while another coordinator is down.

@@ -3,7 +3,9 @@ package io.arimadb.cli.server;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogRecovery;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.coordinator.recovery.LossReport;
 import io.arimadb.coordinator.recovery.UncommittedTail;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -87,7 +90,9 @@ public final class RecoverCommand implements Callable<Integer> {
                     acceptsWorkerLoss ? survey.acceptWorkerLoss(states.getLast().getReplicationFactor()) : survey);
             CatalogState survivor =
                     lastIndex == null ? candidates.getFirst() : UncommittedTail.selectCandidate(candidates, lastIndex);
-            CatalogState recovered = recovery.createRecoveredState(survivor, surveyor.getLatestPosition(survey));
+            CatalogState recovered = CatalogRecovery.repeatRaise(
+                    recovery.createRecoveredState(survivor, surveyor.getLatestPosition(survey)),
+                    surveyor.getClusterVersion());
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);
             if (!acceptsWorkerLoss && UncommittedTail.needsMoreWorkers(states, survey)) {
@@ -105,6 +110,9 @@ public final class RecoverCommand implements Callable<Integer> {
                     recovery.markAsWitnessed(recovered);
                     instruction = "Start all coordinators as usual";
                 }
+                if (surveyor.getLatestGeneration() > recovered.getCoordinators().getGeneration()) {
+                    instruction = describeUndoneChange(recovered.getCoordinators());
+                }
                 System.out.printf("Recovered. %s. The original files are in %s.%n", instruction, backup);
             } else {
                 System.out.println(
@@ -112,6 +120,15 @@ public final class RecoverCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private static String describeUndoneChange(CoordinatorSet coordinators) {
+        return "This undoes a change of the coordinators, so empty the data directories of all others, and start those from before the change, with "
+                + (coordinators.getGeneration() == 0
+                        ? "their original --coordinators"
+                        : coordinators.getPeers().stream()
+                                .map(peer -> peer.rpcAddress().toString())
+                                .collect(Collectors.joining(",", "--coordinators ", "")));
     }
 
     /** Refuses {@code --accept-loss}, or adds {@code reason} to the report. */

@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.VersionRange;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.util.concurrent.TimeUnit;
 
@@ -47,6 +50,31 @@ public final class CatalogRecovery {
                         .build(),
                 term,
                 logIndex);
+    }
+
+    /** Repeats a lost raise to {@code version}, whose formats the workers may have written. A lower version has no effect. */
+    public static CatalogState repeatRaise(CatalogState recovered, ClusterVersion version) {
+        if (recovered.getClusterVersion().isAtLeast(version)) {
+            return recovered;
+        }
+        VersionRange.SUPPORTED.checkSupport("this release", version);
+        CatalogPosition position = recovered.getLineage().position();
+        StateBuilder next = new StateBuilder(recovered);
+        next.versions = next.versions.withClusterVersion(version);
+        CommandExecutor.migrateState(
+                recovered,
+                next,
+                CatalogRecord.newBuilder()
+                        .setNonce(position.getIncarnation())
+                        .setTimeMicros(position.getTimeMicros())
+                        .build());
+        return new CatalogState(next);
+    }
+
+    public static CatalogState replaceCoordinators(CatalogState recovered, CoordinatorSet coordinators) {
+        StateBuilder next = new StateBuilder(recovered);
+        next.coordinators = coordinators;
+        return new CatalogState(next);
     }
 
     /** Ids must not overtake the clock, or two later recoveries of one state would both skip {@code fallbackCount}. */

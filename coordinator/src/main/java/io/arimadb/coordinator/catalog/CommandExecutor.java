@@ -34,13 +34,18 @@ final class CommandExecutor {
     static long executeCommand(CatalogState previous, StateBuilder next, CatalogRecord record) {
         CommandExecutor executor = new CommandExecutor(previous, next, record);
         executor.dispatchCommand(record.getCommand());
-        if (!previous.getClusterVersion().isAtLeast(ClusterVersion.THIRD)
-                && next.versions.clusterVersion().isAtLeast(ClusterVersion.THIRD)) {
-            executor.identities.identifyCatalog();
-            next.undo = next.undo.startHistory(record.getTimeMicros() - 1);
-        }
+        migrateState(previous, next, record);
         next.blocks = next.blocks.releaseAbortedBlocks(next.transactions);
         return executor.result;
+    }
+
+    /** Adds what the cluster version of {@code next} has beyond that of {@code previous}. */
+    static void migrateState(CatalogState previous, StateBuilder next, CatalogRecord record) {
+        if (!previous.getClusterVersion().isAtLeast(ClusterVersion.THIRD)
+                && next.versions.clusterVersion().isAtLeast(ClusterVersion.THIRD)) {
+            new IdentityAssigner(next, record).identifyCatalog();
+            next.undo = next.undo.startHistory(record.getTimeMicros() - 1);
+        }
     }
 
     private void dispatchCommand(CatalogCommand command) {

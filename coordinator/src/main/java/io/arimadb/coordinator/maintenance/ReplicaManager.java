@@ -68,7 +68,7 @@ final class ReplicaManager {
     /** Returns whether the round changed replicas, so that another one should follow soon. */
     boolean runRound() {
         repairer.resolveLastCommit();
-        pointDiscarder.discardPoints(Instant.now());
+        pointDiscarder.discardPoints(Instant.now(), tracker.createView());
         searchExpirer.expireSearches(Instant.now());
         releaser.releaseBlocks();
         sweeper.sweepFiles(tracker.refreshInventories());

@@ -31,9 +31,8 @@ final class RestorePointDiscarder {
         this.epoch = epoch;
     }
 
-    void discardPoints(Instant now) {
-        RestorePointExpiry expiry = new RestorePointExpiry(
-                context.catalog().getLocalState(), context.membership().getWorkers());
+    void discardPoints(Instant now, ReplicaView view) {
+        RestorePointExpiry expiry = new RestorePointExpiry(view);
         List<RestorePoint> points = expiry.listExpiredPoints(now);
         if (points.isEmpty()) {
             points = CatalogSize.listExcessPoints(context.catalog().getLocalState(), maxCatalogBytes);

@@ -13,6 +13,7 @@ import io.arimadb.storage.BlockId;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,15 @@ final class RestorePointExpiry {
     /** Below the 80% at which clustering and repair stop, so that they can always push retained rows out. */
     static final double MAX_USED_RATIO = 0.75;
 
+    private final ReplicaView view;
     private final CatalogState state;
     private final Set<Integer> abandonedWorkerIds;
     private final Map<Integer, Double> excessBytesByWorkerId = new HashMap<>();
 
-    RestorePointExpiry(CatalogState state, List<WorkerStatus> workers) {
-        this.state = state;
+    RestorePointExpiry(ReplicaView view) {
+        this.view = view;
+        state = view.getState();
+        Collection<WorkerStatus> workers = view.getWorkers().values();
         abandonedWorkerIds = workers.stream()
                 .filter(worker -> worker.draining() && !worker.live())
                 .map(WorkerStatus::id)
@@ -54,8 +58,13 @@ final class RestorePointExpiry {
     List<RestorePoint> listExpiredPoints(Instant now) {
         long oldestMicros =
                 ChronoUnit.MICROS.between(Instant.EPOCH, now) - state.getUndo().retentionMicros();
-        Predicate<BlockId> isLost =
-                blockId -> state.isRetired(blockId) && abandonedWorkerIds.containsAll(state.getReplicas(blockId));
+        // After a recovery, any live worker may have the copy that a lost commit had recorded.
+        boolean hasAllInventories = view.getWorkers().values().stream()
+                .allMatch(worker -> !worker.live() || view.hasInventory(worker.id()));
+        Predicate<BlockId> isLost = blockId -> hasAllInventories
+                && state.isRetired(blockId)
+                && abandonedWorkerIds.containsAll(state.getReplicas(blockId))
+                && view.listUnrecordedCopies(blockId).isEmpty();
         return state.getUndo()
                 .streamPoints()
                 .filter(point -> point.removedMicros() <= oldestMicros

@@ -104,7 +104,7 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         private boolean ended;
         private long sentIncarnation;
         private int sentClusterVersion;
-        private long sentGeneration;
+        private CoordinatorAddresses sentCoordinators = CoordinatorAddresses.getDefaultInstance();
 
         HeartbeatObserver(StreamObserver<DirectoryUpdate> updates) {
             this.updates = updates;
@@ -136,8 +136,9 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
                         .build());
             }
             CoordinatorAddresses coordinators = catalog.getCoordinatorAddresses();
-            if (coordinators.getGeneration() != sentGeneration) {
-                sentGeneration = coordinators.getGeneration();
+            if (coordinators.getGeneration() != sentCoordinators.getGeneration()
+                    || coordinators.getRecoveryTerm() != sentCoordinators.getRecoveryTerm()) {
+                sentCoordinators = coordinators;
                 updates.onNext(DirectoryUpdate.newBuilder()
                         .setCoordinators(coordinators)
                         .build());

@@ -30,7 +30,10 @@ public final class LossReport {
             lines.add("Lost: the next %d entries of this log, which cannot be read.".formatted(unreadableEntryCount));
         }
         lines.add(
-                survivor.getLineage().accountsFor(survey.latestPosition())
+                survivor.getLineage()
+                                .includesRecord(
+                                        survey.latestPosition().getIncarnation(),
+                                        survey.latestPosition().getLogIndex())
                         ? "Unknown: no worker that answered has seen another commit, but workers lag by about a second."
                         : "Lost: all other writes, user changes and searches, at least up to %s."
                                 .formatted(CatalogPositions.describePosition(survey.latestPosition())));

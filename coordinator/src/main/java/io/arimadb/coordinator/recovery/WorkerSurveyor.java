@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.coordinator.catalog.raft.witness.WitnessQuorums;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
@@ -74,6 +75,21 @@ public final class WorkerSurveyor implements AutoCloseable {
         return answers.values().stream()
                 .map(answer -> answer.summary.getCatalog().getRecovery())
                 .reduce(survey.latestPosition(), BinaryOperator.maxBy(CatalogPositions.ORDER));
+    }
+
+    /** Returns the highest version that a worker has seen. */
+    public ClusterVersion getClusterVersion() {
+        return ClusterVersion.fromMessage(answers.values().stream()
+                .mapToInt(answer -> answer.summary.getCatalog().getClusterVersion())
+                .max()
+                .orElse(0));
+    }
+
+    /** Returns the latest generation of coordinators that the catalog has or that a worker calls. */
+    public long getLatestGeneration() {
+        return answers.values().stream()
+                .mapToLong(answer -> answer.summary.getCatalog().getCoordinatorGeneration())
+                .reduce(state.getCoordinators().getGeneration(), Math::max);
     }
 
     /**

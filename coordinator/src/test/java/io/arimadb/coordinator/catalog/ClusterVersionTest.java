@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.ClusterVersion;
@@ -60,6 +61,22 @@ class ClusterVersionTest {
                 ErrorCode.UNSUPPORTED_FORMAT_VERSION,
                 "has format version " + NEXT.getCatalogFormat(),
                 () -> catalog.execute(CatalogCommands.beginTransaction()));
+    }
+
+    @Test
+    void recoveryRepeatsALostRaiseWithItsMigration() {
+        try (InMemoryCatalog earlier = new InMemoryCatalog(1, 1024, ClusterVersion.SECOND)) {
+            CatalogState recovered = CatalogRecovery.createRecoveredState(earlier.read(), 100, 100, 1, 1000);
+
+            CatalogState raised = CatalogRecovery.repeatRaise(recovered, ClusterVersion.THIRD);
+
+            assertThat(raised.getClusterVersion()).isEqualTo(ClusterVersion.THIRD);
+            assertThat(raised.getUndo()).isEqualTo(recovered.getUndo().startHistory(999));
+            assertThat(CatalogRecovery.repeatRaise(raised, ClusterVersion.SECOND))
+                    .isSameAs(raised);
+            assertThatThrownBy(() -> CatalogRecovery.repeatRaise(raised, NEXT))
+                    .hasMessageContaining("this release supports");
+        }
     }
 
     @Test

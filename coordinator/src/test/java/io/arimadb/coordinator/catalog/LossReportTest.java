@@ -8,7 +8,6 @@ import io.arimadb.rpc.proto.CatalogPosition;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossReportTest {
     private static final long TIME_MICROS = 1_800_000_000_000_000L;
@@ -20,7 +19,6 @@ class LossReportTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a recovered catalog accounts for all earlier terms", withExceptions = AssertionError.class)
     void repeatedRecoveryReportsTheSameLoss() {
         assertThat(describeRecovery(2)).anyMatch(line -> line.startsWith(LOSS_PREFIX));
     }

@@ -113,7 +113,7 @@ class RestorePointTest extends MaintenanceTestBase {
         // Four of five parts are used, so one block less is below 75%.
         cluster.startWorker(1, usedBytes * 5 / 4);
 
-        new RestorePointDiscarder(context, 1).discardPoints(Instant.now());
+        new RestorePointDiscarder(context, 1).discardPoints(Instant.now(), new InventoryTracker(context).createView());
 
         assertThat(listPoints()).isEqualTo(points.subList(1, 4));
         runRoundsUntil(() -> cluster.listBlocks(1).size() <= 3);
@@ -138,13 +138,16 @@ class RestorePointTest extends MaintenanceTestBase {
                 .containsExactly(0, 1000, 0, 1000, 0, 1000, 0);
         long pointBytes = tombstoneCount * Tombstones.BYTES_PER_TOMBSTONE;
 
-        new RestorePointDiscarder(context, 1, 6 * pointBytes).discardPoints(Instant.now());
+        new RestorePointDiscarder(context, 1, 6 * pointBytes)
+                .discardPoints(Instant.now(), new InventoryTracker(context).createView());
         assertThat(listPoints()).isEqualTo(points);
 
-        new RestorePointDiscarder(context, 1, 4 * pointBytes).discardPoints(Instant.now());
+        new RestorePointDiscarder(context, 1, 4 * pointBytes)
+                .discardPoints(Instant.now(), new InventoryTracker(context).createView());
         assertThat(listPoints()).hasSize(6).doesNotContain(points.get(3));
 
-        new RestorePointDiscarder(context, 1, 0).discardPoints(Instant.now());
+        new RestorePointDiscarder(context, 1, 0)
+                .discardPoints(Instant.now(), new InventoryTracker(context).createView());
         assertThat(listPoints()).containsExactly(points.get(0), points.get(2), points.get(4), points.get(6));
     }
 
@@ -181,9 +184,6 @@ class RestorePointTest extends MaintenanceTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the points are discarded before the live workers' blocks are listed",
-            withExceptions = AssertionError.class)
     void pointStaysWhileALiveWorkerHasAnUnrecordedCopyOfItsBlock() throws IOException {
         startRetainingCluster(2, 1);
         BlockId blockId = insertKeys(1, 2);
@@ -200,6 +200,7 @@ class RestorePointTest extends MaintenanceTestBase {
         runRounds(3);
 
         assertThat(listPoints()).hasSize(1);
+        assertThat(getReplicas(blockId)).contains(holderId);
     }
 
     private void startRetainingCluster(int workerCount, int replicationFactor) throws IOException {
@@ -220,7 +221,8 @@ class RestorePointTest extends MaintenanceTestBase {
     }
 
     private void discardPointsAfter(Duration duration) {
-        new RestorePointDiscarder(context, 1).discardPoints(Instant.now().plus(duration));
+        new RestorePointDiscarder(context, 1)
+                .discardPoints(Instant.now().plus(duration), new InventoryTracker(context).createView());
     }
 
     private List<RestorePoint> listPoints() {

@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("process")
 class HealthMetricsTest {
@@ -49,7 +48,6 @@ class HealthMetricsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "every rule needs a metric of a running node", withExceptions = AssertionError.class)
     void aRuleFiresWithoutAnyMetricOfACoordinator() throws IOException {
         assertThat(Files.readString(Path.of("../deploy/alerts.yml"))).containsPattern("absent\\(|\\bup\\b.* == 0");
     }

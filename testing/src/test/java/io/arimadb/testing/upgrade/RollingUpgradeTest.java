@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.rpc.VersionRange;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
+import io.arimadb.testing.commands.Arimadb;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +35,7 @@ class RollingUpgradeTest {
     private static final String RAISE_SQL = "SELECT * FROM arimadb_raise_cluster_version(%d)".formatted(NEXT);
 
     private final Map<String, VersionRange> rangesByNodeName = new ConcurrentHashMap<>();
+    private volatile VersionRange defaultRange = VersionRange.SUPPORTED;
 
     @Test
     void nodeCanReturnToItsEarlierReleaseUntilTheVersionIsRaised() throws SQLException {
@@ -89,6 +95,36 @@ class RollingUpgradeTest {
         }
     }
 
+    @Test
+    void recoveryFromACatalogBeforeTheRaiseKeepsTheVersion() throws IOException, SQLException {
+        defaultRange = new VersionRange(CURRENT - 1, CURRENT - 1);
+        try (ProcessCluster cluster = startCluster(1)) {
+            ProcessNode coordinator = cluster.getCoordinators().getFirst();
+            ProcessNode worker = cluster.getWorkers().getFirst();
+            Path catalog = coordinator.getDataDirectory().resolve("catalog");
+            Path oldCatalog = cluster.getDirectory().resolve("old-catalog");
+            coordinator.kill();
+            worker.kill();
+            for (Path file : MoreFiles.fileTraverser().depthFirstPreOrder(catalog)) {
+                Files.copy(file, oldCatalog.resolve(catalog.relativize(file)));
+            }
+            defaultRange = VersionRange.SUPPORTED;
+            cluster.startStoppedNodes();
+            runSql(cluster, 0, "SELECT * FROM arimadb_raise_cluster_version(%d)".formatted(CURRENT));
+            waitForLogMessage(worker, "The cluster has version " + CURRENT);
+            coordinator.kill();
+            MoreFiles.deleteRecursively(catalog, RecursiveDeleteOption.ALLOW_INSECURE);
+            Files.move(oldCatalog, catalog);
+
+            Arimadb.runCommand(Map.of(), "recover --accept-loss --data-dir", coordinator.getDataDirectory())
+                    .checkSuccess();
+            cluster.startStoppedNodes();
+
+            assertThat(runSql(cluster, 0, "SELECT DISTINCT cluster_version FROM arimadb_versions"))
+                    .containsExactly(Integer.toString(CURRENT));
+        }
+    }
+
     private ProcessCluster startCluster(int coordinatorCount) {
         return ProcessCluster.start(new ClusterOptions(0, coordinatorCount, 1, 1, 1), new InjectedRanges());
     }
@@ -116,7 +152,7 @@ class RollingUpgradeTest {
     private final class InjectedRanges extends TestLaunchSettings {
         @Override
         public List<String> getJavaOptions(NodeSpec node) {
-            VersionRange range = rangesByNodeName.getOrDefault(node.getName(), VersionRange.SUPPORTED);
+            VersionRange range = rangesByNodeName.getOrDefault(node.getName(), defaultRange);
             return List.of(
                     "-Darimadb.minClusterVersion=" + range.minVersion(),
                     "-Darimadb.maxClusterVersion=" + range.maxVersion());

@@ -93,6 +93,17 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
                 .build();
     }
 
+    synchronized void recordClusterVersion(int number) {
+        if (number > latestSummary.getClusterVersion()) {
+            latestSummary = latestSummary.toBuilder().setClusterVersion(number).build();
+        }
+    }
+
+    synchronized void recordCoordinatorGeneration(long generation) {
+        latestSummary =
+                latestSummary.toBuilder().setCoordinatorGeneration(generation).build();
+    }
+
     @Override
     public void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
         RpcCalls.respond(observer, this::getLatestPosition);

@@ -224,7 +224,7 @@ public final class WorkerMembership implements AutoCloseable {
 
     /** Sends heartbeats on one stream until it fails, and throws that failure. */
     private void sendHeartbeats(NodeAddress coordinator, String loopName) {
-        DirectoryObserver observer = new DirectoryObserver(loopName);
+        DirectoryObserver observer = new DirectoryObserver(coordinator, loopName);
         StreamObserver<Heartbeat> heartbeats =
                 MembershipServiceGrpc.newStub(channels.getChannel(coordinator)).sendHeartbeats(observer);
         openStreams.add(observer);
@@ -238,10 +238,18 @@ public final class WorkerMembership implements AutoCloseable {
             openStreams.remove(observer);
             heartbeats.onCompleted();
         }
+        callFormerCoordinatorsIfDisconnected();
         if (observer.failure.getCode() == ErrorCode.UNDEFINED_OBJECT) {
             register(List.of(coordinator));
         }
         throw observer.failure;
+    }
+
+    /** A recovery can return to an earlier list. The next list that a current coordinator sends ends these heartbeats again. */
+    private synchronized void callFormerCoordinatorsIfDisconnected() {
+        if (!Context.current().isCancelled() && openStreams.stream().noneMatch(stream -> stream.hasReply)) {
+            setHeartbeatRecipients(coordinatorList.listKnownAddresses());
+        }
     }
 
     /** A request can name a worker that has only just joined. Its coordinator has the address, and sends it in reply to a heartbeat. */
@@ -275,13 +283,19 @@ public final class WorkerMembership implements AutoCloseable {
     }
 
     /** An update that is older than the directory comes from a lagging coordinator, and is ignored. */
-    private synchronized void applyUpdate(DirectoryUpdate update) {
+    private synchronized void applyUpdate(NodeAddress sender, DirectoryUpdate update) {
+        witness.recordClusterVersion(update.getClusterVersion());
         if (update.getClusterVersion() > clusterVersion.number()) {
             clusterVersion = new ClusterVersion(update.getClusterVersion());
             LOGGER.info("The cluster has version {}", clusterVersion.number());
         }
         if (coordinatorList.acceptUpdate(update.getCoordinators())) {
-            setHeartbeatRecipients(CoordinatorList.parseAddresses(update.getCoordinators()));
+            witness.recordCoordinatorGeneration(coordinatorList.getGeneration());
+            startRetryLoop("saving the coordinators", context, coordinatorList::saveList);
+            setHeartbeatRecipients(coordinatorList.listCurrentAddresses());
+        } else if (update.hasCoordinators()
+                && coordinatorList.listCurrentAddresses().contains(sender)) {
+            setHeartbeatRecipients(coordinatorList.listCurrentAddresses());
         }
         if (update.getVersion() > directoryVersion) {
             Map<Integer, NodeAddress> addresses = new HashMap<>(directory.getAddresses());
@@ -295,17 +309,21 @@ public final class WorkerMembership implements AutoCloseable {
 
     private final class DirectoryObserver implements StreamObserver<DirectoryUpdate> {
         final Semaphore wakeups = new Semaphore(0);
+        volatile boolean hasReply;
         volatile boolean isEnded;
         ArimadbException failure = new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator ended the stream");
+        private final NodeAddress coordinator;
         private final String loopName;
 
-        DirectoryObserver(String loopName) {
+        DirectoryObserver(NodeAddress coordinator, String loopName) {
+            this.coordinator = coordinator;
             this.loopName = loopName;
         }
 
         @Override
         public void onNext(DirectoryUpdate update) {
-            applyUpdate(update);
+            hasReply = true;
+            applyUpdate(coordinator, update);
             witness.recordLineage(update.getLineage());
             witness.recordPosition(update.getCatalogPosition());
             isAccepted = true;

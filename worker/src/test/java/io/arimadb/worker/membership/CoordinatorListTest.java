@@ -4,44 +4,81 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.CoordinatorAddresses;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoordinatorListTest {
+    private static final List<NodeAddress> CONFIGURED = List.of(new NodeAddress("configured", 1));
+
+    @TempDir
+    Path directory;
+
     @Test
-    void restartedWorkerAlsoCallsTheCoordinatorsOfTheLatestChange(@TempDir Path directory) {
-        CoordinatorList list = new CoordinatorList(directory);
+    void restartedWorkerAlsoCallsTheCoordinatorsOfTheLatestChange() {
+        CoordinatorList list = openList();
         assertThat(list.acceptUpdate(CoordinatorAddresses.getDefaultInstance())).isFalse();
-        assertThat(list.acceptUpdate(createUpdate(9, "latest:1"))).isTrue();
-        assertThat(list.acceptUpdate(createUpdate(5, "earlier:1"))).isFalse();
+        assertThat(list.acceptUpdate(createUpdate(0, 9, "latest:1"))).isTrue();
+        assertThat(list.acceptUpdate(createUpdate(0, 5, "earlier:1"))).isFalse();
+        list.saveList();
 
-        assertThat(new CoordinatorList(directory).listInitialAddresses(List.of(new NodeAddress("configured", 1))))
-                .map(NodeAddress::host)
-                .containsExactly("configured", "latest");
+        CoordinatorList restarted = openList();
+
+        assertThat(restarted.acceptUpdate(createUpdate(0, 5, "earlier:1"))).isFalse();
+        assertCurrentHosts(restarted, "configured", "latest");
+        assertThat(restarted.acceptUpdate(createUpdate(0, 9, "latest:1"))).isTrue();
+        assertCurrentHosts(restarted, "latest");
     }
 
     @Test
-    @ExpectedToFail(value = "a failed save is not repeated", withExceptions = AssertionError.class)
-    void savesTheListOnceTheDiskAcceptsIt(@TempDir Path parent) throws IOException {
-        Path directory = Files.createFile(parent.resolve("data"));
-        CoordinatorList list = new CoordinatorList(directory);
-        assertThat(list.acceptUpdate(createUpdate(9, "latest:1"))).isTrue();
-        Files.delete(directory);
-        Files.createDirectory(directory);
+    void recoveryPrecedesTheGenerationInTheOrderOfLists() {
+        CoordinatorList list = openList();
+        assertThat(list.acceptUpdate(createUpdate(0, 9, "discarded:1"))).isTrue();
 
-        assertThat(list.acceptUpdate(createUpdate(9, "latest:1"))).isFalse();
+        assertThat(list.acceptUpdate(createUpdate(100, 5, "recovered:1"))).isTrue();
+        assertThat(list.acceptUpdate(createUpdate(0, 9, "discarded:1"))).isFalse();
+        assertCurrentHosts(list, "recovered");
 
-        assertThat(new CoordinatorList(directory).listInitialAddresses(List.of()))
-                .containsExactly(new NodeAddress("latest", 1));
+        assertThat(list.acceptUpdate(createUpdate(200, 0, "original:1"))).isTrue();
+        assertCurrentHosts(list, "configured", "original");
     }
 
-    private static CoordinatorAddresses createUpdate(long generation, String address) {
+    @Test
+    void clusterWithoutAChangeKeepsTheCommandLineAfterARecovery() {
+        CoordinatorList list = openList();
+
+        assertThat(list.acceptUpdate(createUpdate(100, 0, "alias:1"))).isFalse();
+
+        assertCurrentHosts(list, "configured");
+    }
+
+    @Test
+    void listOfAReleaseWithoutRecoveryTermsIsOrderedByItsGeneration() {
+        CoordinatorList list = openList();
+        assertThat(list.acceptUpdate(createUpdate(100, 5, "earlier:1"))).isTrue();
+
+        assertThat(list.acceptUpdate(createUpdate(0, 9, "latest:1").toBuilder()
+                        .clearRecoveryTerm()
+                        .build()))
+                .isTrue();
+
+        assertThat(list.acceptUpdate(createUpdate(100, 5, "earlier:1"))).isFalse();
+    }
+
+    private CoordinatorList openList() {
+        CoordinatorList list = new CoordinatorList(directory);
+        assertThat(list.listInitialAddresses(CONFIGURED)).containsAll(CONFIGURED);
+        return list;
+    }
+
+    private static void assertCurrentHosts(CoordinatorList list, String... expectedHosts) {
+        assertThat(list.listCurrentAddresses()).map(NodeAddress::host).containsExactly(expectedHosts);
+    }
+
+    private static CoordinatorAddresses createUpdate(long recoveryTerm, long generation, String address) {
         return CoordinatorAddresses.newBuilder()
+                .setRecoveryTerm(recoveryTerm)
                 .setGeneration(generation)
                 .addAddresses(address)
                 .build();

@@ -111,6 +111,11 @@ record ChangePlanner(
             profile = RpcCalls.call(reply::get);
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
+            if (id == ownId) {
+                throw createRefusal(
+                        "this session's coordinator %d does not answer at the Raft address %s (%s); correct raft_addresses",
+                        id, peer.raftAddress(), e.getMessage());
+            }
             if (id < currentPeers.size() && currentPeers.get(id).equals(peer)) {
                 return Optional.empty();
             }

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -8,10 +9,12 @@ import io.arimadb.coordinator.catalog.CoordinatorChanges;
 import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.rpc.proto.CoordinatorProfile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,18 +42,38 @@ public final class CoordinatorChanger {
         CoordinatorChanges.checkChange(state, actor);
         RaftNode current = catalog.getNode();
         CoordinatorSet stored = current.getHistory().getCoordinators();
-        if (!peers.equals(stored.getGeneration() == 0 ? commandLinePeers : stored.getPeers())) {
+        CoordinatorSet logged = state.getCoordinators();
+        if (!peers.equals(logged.getGeneration() == 0 ? commandLinePeers : logged.getPeers())) {
             ChangePlanner planner = new ChangePlanner(
                     catalog.getCoordinatorId(),
                     current.getConfig().peers(),
                     stored,
                     state,
                     (id, peer) -> id == catalog.getCoordinatorId()
-                            ? Futures.immediateFuture(generations.getProfile())
+                            ? fetchOwnProfile(current.getConfig(), peer)
                             : generations.fetchProfile(id, peer));
             catalog.execute(
                     CoordinatorChanges.createCommand(actor, stored.getGeneration(), planner.planMembers(peers)));
         }
+    }
+
+    /** Only an address at which peers already call this coordinator needs no check. */
+    private Future<CoordinatorProfile> fetchOwnProfile(CoordinatorConfig config, CoordinatorConfig.Peer peer) {
+        CoordinatorProfile local = generations.getProfile();
+        if (config.peers().size() > 1
+                && config.peers().get(config.coordinatorId()).equals(peer)) {
+            return Futures.immediateFuture(local);
+        }
+        return Futures.transform(
+                generations.fetchProfile(config.coordinatorId(), peer),
+                profile -> {
+                    if (profile.getBootId() != local.getBootId()) {
+                        throw new ArimadbException(
+                                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "another process has that address");
+                    }
+                    return profile;
+                },
+                MoreExecutors.directExecutor());
     }
 
     /** Waits until the coordinators that the last change has added have the catalog. */

@@ -70,7 +70,11 @@ final class PeerMonitor implements AutoCloseable {
         List<CoordinatorStatus> statuses = collectStatuses();
         CoordinatorStatus local = node.getStatus();
         node.getAdmission().updateStage(local, statuses);
-        quorumTracker.recordRound(node.getAdmission().getStage() == Admission.Stage.VOTING, statuses);
+        quorumTracker.recordRound(
+                local.toBuilder()
+                        .setVoter(node.getAdmission().getStage() == Admission.Stage.VOTING)
+                        .build(),
+                statuses);
         node.raiseTerm();
         node.compareLiveWorkers(local, statuses);
         node.getLogBounds().recordRound(statuses, unreachableIds, local.getLastEntryIndex(), node.getLocalState());

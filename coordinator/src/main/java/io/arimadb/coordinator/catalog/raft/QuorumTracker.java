@@ -6,9 +6,10 @@ import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
- * Tells a lost quorum from an election, during which a majority of voters still answers. The shortage is measured between the ends of failed
+ * Tells a lost quorum from an election, during which a majority of voters still answers and follows no leader. The shortage is measured between the ends of failed
  * rounds, so a pause of this process does not count. Thread-safe.
  */
 final class QuorumTracker {
@@ -22,14 +23,16 @@ final class QuorumTracker {
         this.nanoClock = nanoClock;
     }
 
-    /** Returns whether this coordinator has belonged to no majority of voters for longer than an ordinary restart waits for its peers. */
+    /** Returns whether this coordinator has belonged to no majority of voters, or has been cut off from their leader, for longer than an ordinary restart waits for its peers. */
     boolean isQuorumLost() {
         return isQuorumLost;
     }
 
-    synchronized void recordRound(boolean isVoter, List<CoordinatorStatus> peers) {
+    synchronized void recordRound(CoordinatorStatus local, List<CoordinatorStatus> peers) {
         long peerCount = peers.stream().filter(CoordinatorStatus::getVoter).count();
-        if (isVoter && Quorum.isMajority(peerCount + 1, coordinatorCount)) {
+        if (local.getVoter()
+                && Quorum.isMajority(peerCount + 1, coordinatorCount)
+                && !isLeaderUnreachable(local, peers)) {
             recordQuorum();
         } else {
             long now = nanoClock.getAsLong();
@@ -41,5 +44,13 @@ final class QuorumTracker {
     synchronized void recordQuorum() {
         shortageStartNanos = OptionalLong.empty();
         isQuorumLost = false;
+    }
+
+    /** A statement needs both directions: the leader's entries, and its replies to this coordinator's calls. */
+    private static boolean isLeaderUnreachable(CoordinatorStatus local, List<CoordinatorStatus> peers) {
+        boolean hasLeader = local.hasLeaderId()
+                && Stream.concat(Stream.of(local), peers.stream())
+                        .anyMatch(status -> status.getCoordinatorId() == local.getLeaderId());
+        return !hasLeader && peers.stream().anyMatch(peer -> peer.getVoter() && peer.hasLeaderId());
     }
 }

@@ -160,8 +160,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     @Override
     public CoordinatorAddresses getCoordinatorAddresses() {
+        // Before the survey's end, the other coordinators may still refuse a recovery.
+        long recoveryTerm = isSurveyed() ? getLocalState().getLineage().recoveryTerm() : 0;
         RaftNode current = getNode();
         return CoordinatorAddresses.newBuilder()
+                .setRecoveryTerm(recoveryTerm)
                 .setGeneration(current.getGeneration())
                 .addAllAddresses(Lists.transform(current.getConfig().getRpcAddresses(), NodeAddress::toString))
                 .build();
@@ -418,7 +421,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return readLatestState(() -> {});
     }
 
-    /** {@code precondition} runs before each attempt to find the leader, and ends the read by throwing. */
+    /** {@code precondition} runs before each attempt to find the leader or to reach its commit index, and ends the read by throwing. */
     private CatalogState readLatestState(Runnable precondition) {
         Map<String, CatalogPosition> earlierReports =
                 getNode().getRollbackGuard().getOpenReports();
@@ -430,14 +433,20 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         if (retryUntilDone(request.getResult(), attempt, timeout)) {
             RaftNode reader = request.getResult().resultNow().node();
             CoordinatorStatus leader = request.getResult().resultNow().leader();
-            reader.getQuorumTracker().recordQuorum();
             reader.getHistory()
                     .mergeConfirmation(
                             leader.getHistory().getClusterId(),
                             leader.getHistory().getConfirmedCommit());
             CompletableFuture<CatalogState> applied =
                     watchState(state -> state.getLogIndex() >= leader.getCommitIndex() || reader.isSealed());
-            if (retryUntilDone(applied, () -> {}, timeout)) {
+            boolean isApplied;
+            try {
+                isApplied = retryUntilDone(applied, precondition, timeout);
+            } finally {
+                applied.cancel(false);
+            }
+            if (isApplied) {
+                reader.getQuorumTracker().recordQuorum();
                 if (reader.isSealed()) {
                     // The next generation may have committed more.
                     return readLatestState(precondition);
@@ -450,7 +459,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     return applied.resultNow();
                 }
             }
-            applied.cancel(false);
         }
         throw createWaitFailure();
     }

@@ -434,6 +434,7 @@ final class RaftNode implements AutoCloseable {
         CoordinatorStatus.Builder status = createReadStatus(getDivision())
                 .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
                 .setDiskDelayMillis(getDiskDelay().toMillis());
+        getLeaderId().ifPresent(status::setLeaderId);
         TermIndex lastEntry = server.getLastEntry(getDivision());
         findRecovery(lastEntry)
                 .ifPresent(position -> status.setRecovery(position).setRecoveryWitnessed(isRecoveryWitnessed));

@@ -19,6 +19,9 @@ final class WorkerReachGuard {
     /** Bounded, since this may be the only coordinator whose log can win an election. */
     static final Duration YIELD_PERIOD = RaftSettings.MAX_ELECTION_TIMEOUT.multipliedBy(5);
 
+    /** {@link #SHORTAGE_TIMEOUT} applies if one of this many workers is missing. The timeout of a smaller share is longer in proportion. */
+    private static final int WORKERS_PER_MISSING_WORKER = 10;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerReachGuard.class);
 
     private final LongSupplier nanoClock;
@@ -48,12 +51,18 @@ final class WorkerReachGuard {
                 ownCount < peerCount && (ownCount < replicationFactor || peerCount - ownCount >= replicationFactor);
         if (!local.getLeader() || !isShort || isYielding()) {
             shortageStartNanos = now;
-        } else if (now - shortageStartNanos >= SHORTAGE_TIMEOUT.toNanos()) {
+        } else if (now - shortageStartNanos
+                >= getTimeout(peerCount - ownCount, peerCount).toNanos()) {
             LOGGER.warn(
                     "Giving up the leadership: {} workers are live here, but {} at another coordinator",
                     ownCount,
                     peerCount);
             yieldEndNanos = now + YIELD_PERIOD.toNanos();
         }
+    }
+
+    /** Under overload, a few heartbeats of a large cluster are always late, at any leader. */
+    private static Duration getTimeout(int missingCount, int workerCount) {
+        return SHORTAGE_TIMEOUT.multipliedBy(Math.ceilDiv(workerCount, missingCount * WORKERS_PER_MISSING_WORKER));
     }
 }

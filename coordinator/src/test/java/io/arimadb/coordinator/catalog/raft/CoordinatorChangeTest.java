@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoordinatorChangeTest extends RaftCatalogTestBase {
     @Test
@@ -224,6 +223,27 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void recoveryFromARemovedCoordinatorUndoesTheChange() throws IOException {
+        startCluster(3);
+        createUser(0, "kept");
+        // Without coordinator 0, the others have the record and cannot leave their generation.
+        cluster.stopNodes(0);
+        commitChangeWithoutChecks(1, 3, 1);
+        cluster.stopNodes(1, 2);
+        cluster.eraseDisk(0);
+        cluster.eraseDisk(2);
+
+        recoverCatalog(1);
+        cluster.startNodes(0, 1, 2);
+
+        assertUserExists("kept", 0, 1, 2);
+        createUser(2, "later");
+        assertThat(cluster.getCatalog(0).getCoordinators()).hasSize(3);
+        assertThat(cluster.getCatalog(0).getCoordinatorAddresses().getRecoveryTerm())
+                .isPositive();
+    }
+
+    @Test
     void refusesAListThatCouldNotWork() throws IOException {
         startCluster(3);
         createUser(0, "analyst");
@@ -248,9 +268,6 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a coordinator does not request its own profile at the listed address",
-            withExceptions = AssertionError.class)
     void refusesAWrongRaftAddressOfTheCallingCoordinator() throws IOException {
         startCluster(1);
         List<Peer> peers = cluster.listOwnAddresses(2);
@@ -260,9 +277,6 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a coordinator with an empty disk stores the overridden addresses as if they were logged",
-            withExceptions = AssertionError.class)
     void coordinatorWithAnEmptyDiskLogsTheOverriddenAddresses() throws IOException {
         startCluster(1);
         growTo(3);
@@ -276,6 +290,8 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
         cluster.overridesAddresses = true;
         cluster.startNodes(1, 2, 0);
         assertUserExists("before", 0, 1, 2);
+        assertThat(cluster.getCatalog(0).getNode().getHistory().getCoordinators())
+                .isEqualTo(cluster.getCatalog(0).read().getCoordinators());
 
         changeCoordinators(0, 3);
 

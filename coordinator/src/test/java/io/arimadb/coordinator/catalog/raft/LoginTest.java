@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog.raft;
 import static io.arimadb.coordinator.catalog.User.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
@@ -10,12 +11,18 @@ import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A login waits for an election, but not for a quorum that is lost. */
 @Tag("process")
 class LoginTest extends RaftCatalogTestBase {
+    private static final CoordinatorStatus VOTER =
+            CoordinatorStatus.newBuilder().setVoter(true).build();
+
     @Test
     void isolatedCoordinatorRefusesLoginsWhileOtherReadsWait() throws IOException {
         startCluster(3);
@@ -51,16 +58,47 @@ class LoginTest extends RaftCatalogTestBase {
         QuorumTracker tracker = new QuorumTracker(3, clock::get);
         long longDelayNanos = Admission.SURVEY_TIMEOUT.multipliedBy(4).toNanos();
         for (int round = 0; round < 2; round++) {
-            tracker.recordRound(
-                    true, List.of(CoordinatorStatus.newBuilder().setVoter(true).build()));
+            tracker.recordRound(VOTER, List.of(VOTER));
             clock.addAndGet(longDelayNanos);
         }
-        tracker.recordRound(true, List.of());
+        tracker.recordRound(VOTER, List.of());
         assertThat(tracker.isQuorumLost()).isFalse();
 
         clock.addAndGet(longDelayNanos);
-        tracker.recordRound(true, List.of(CoordinatorStatus.getDefaultInstance()));
+        tracker.recordRound(VOTER, List.of(CoordinatorStatus.getDefaultInstance()));
         assertThat(tracker.isQuorumLost()).isTrue();
+    }
+
+    /** Coordinator 0 reaches coordinator 1, which follows coordinator 2. */
+    @ParameterizedTest
+    @CsvSource({"false, false, true", "false, true, true", "true, false, true", "true, true, false"})
+    void followerRefusesLoginsUnlessBothDirectionsOfItsLinkToTheLeaderWork(
+            boolean receivesEntries, boolean receivesReplies, boolean isExpectedToRefuse) {
+        AtomicLong clock = new AtomicLong();
+        QuorumTracker tracker = new QuorumTracker(3, clock::get);
+        CoordinatorStatus follower = VOTER.toBuilder().setLeaderId(2).build();
+        List<CoordinatorStatus> peers = IntStream.rangeClosed(1, receivesReplies ? 2 : 1)
+                .mapToObj(id -> follower.toBuilder().setCoordinatorId(id).build())
+                .toList();
+
+        for (int round = 0; round < 2; round++) {
+            assertThat(tracker.isQuorumLost()).isFalse();
+            tracker.recordRound(receivesEntries ? follower : VOTER, peers);
+            clock.addAndGet(Admission.SURVEY_TIMEOUT.toNanos() + 1);
+        }
+
+        assertThat(tracker.isQuorumLost()).isEqualTo(isExpectedToRefuse);
+    }
+
+    @Test
+    void statusOfAFollowerNamesItsLeader() throws IOException {
+        startCluster(3);
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            int leaderId = cluster.waitForLeader();
+            CoordinatorStatus status = cluster.getCatalog((leaderId + 1) % 3).getStatus();
+            return status.hasLeaderId() && status.getLeaderId() == leaderId;
+        });
     }
 
     private void assertLoginSucceeds(int coordinatorId) {

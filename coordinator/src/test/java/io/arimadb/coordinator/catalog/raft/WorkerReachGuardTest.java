@@ -8,25 +8,27 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerReachGuardTest {
     @ParameterizedTest
     @CsvSource({"3, 0, true", "3, 6000, false", "2, 0, false"})
     void leaderYieldsOnlyToAHealthyPeerWithMoreWorkers(int peerWorkerCount, long diskDelayMillis, boolean isExpected) {
-        assertYielding(2, peerWorkerCount, diskDelayMillis, isExpected);
+        assertYielding(2, peerWorkerCount, diskDelayMillis, 1, isExpected);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the threshold is the replication factor, whatever the cluster's size",
-            withExceptions = AssertionError.class)
     void leaderDoesNotYieldForThreeOfAThousandWorkers() {
-        assertYielding(997, 1000, 0, false);
+        assertYielding(997, 1000, 0, 1, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, 1, true", "950, 1, false", "950, 2, true", "997, 33, false", "997, 34, true", "998, 1000, false"})
+    void smallerShareOfMissingWorkersHasALongerTimeout(int leaderWorkerCount, int timeoutCount, boolean isExpected) {
+        assertYielding(leaderWorkerCount, 1000, 0, timeoutCount, isExpected);
     }
 
     private static void assertYielding(
-            int leaderWorkerCount, int peerWorkerCount, long diskDelayMillis, boolean isExpected) {
+            int leaderWorkerCount, int peerWorkerCount, long diskDelayMillis, int timeoutCount, boolean isExpected) {
         AtomicLong clock = new AtomicLong();
         WorkerReachGuard guard = new WorkerReachGuard(clock::get);
         CoordinatorStatus leader = CoordinatorStatus.newBuilder()
@@ -41,7 +43,7 @@ class WorkerReachGuardTest {
 
         guard.recordRound(leader, List.of(peer), 3);
         assertThat(guard.isYielding()).isFalse();
-        clock.addAndGet(WorkerReachGuard.SHORTAGE_TIMEOUT.toNanos());
+        clock.addAndGet(timeoutCount * WorkerReachGuard.SHORTAGE_TIMEOUT.toNanos());
         guard.recordRound(leader, List.of(peer), 3);
 
         assertThat(guard.isYielding()).isEqualTo(isExpected);

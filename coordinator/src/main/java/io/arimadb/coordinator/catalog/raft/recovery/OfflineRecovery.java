@@ -5,6 +5,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogRecovery;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.raft.admission.RollbackGuard;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.coordinator.catalog.raft.log.LogEntries;
@@ -12,8 +13,10 @@ import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
 import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +36,7 @@ public final class OfflineRecovery implements AutoCloseable {
     private final Closeable lock;
     private final InstantSource clock;
     private final StoredLog log;
+    private final StoredDiskHistory history;
     private final List<CatalogState> survivingStates;
 
     private OfflineRecovery(CatalogFiles files, Closeable lock, InstantSource clock) throws IOException {
@@ -40,6 +44,7 @@ public final class OfflineRecovery implements AutoCloseable {
         this.lock = lock;
         this.clock = clock;
         log = new StoredLog(files);
+        history = DiskHistoryStore.readStoredHistory(files.getHistoryFile());
         Optional<CatalogPosition> savedPosition = DiskHistoryStore.readPosition(files.getHistoryFile());
         survivingStates =
                 log.replayEntries(savedPosition.map(log::findCommitIndex).orElse(Long.MAX_VALUE));
@@ -84,16 +89,23 @@ public final class OfflineRecovery implements AutoCloseable {
      * Returns the state that {@link #installState} would continue from, for one of {@link #getSurvivingStates}.
      * Terms grow more slowly than the clock's
      * milliseconds and log indexes than its microseconds, so the clock exceeds those that no witness has reported.
+     * It has the coordinators that this directory has last joined, since a later set may not have it as a member.
      */
     public CatalogState createRecoveredState(CatalogState survivingState, CatalogPosition latestWitnessed) {
         Instant now = clock.instant();
         long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
-        return CatalogRecovery.createRecoveredState(
+        CatalogState recovered = CatalogRecovery.createRecoveredState(
                 survivingState,
                 Longs.max(now.toEpochMilli(), log.getLastEntry().getTerm(), latestWitnessed.getTerm()) + 1,
                 Longs.max(timeMicros, log.getLastEntry().getIndex(), latestWitnessed.getLogIndex()) + 1,
                 LogEntries.createNonce(),
                 timeMicros);
+        CoordinatorSet stored = CoordinatorSet.fromMessage(history.getCoordinators());
+        CoordinatorSet logged = log.getStartedCoordinators();
+        return CatalogRecovery.repeatRaise(
+                CatalogRecovery.replaceCoordinators(
+                        recovered, stored.getGeneration() > logged.getGeneration() ? stored : logged),
+                ClusterVersion.fromMessage(history.getHistory().getClusterVersion()));
     }
 
     /** Takes effect atomically, and returns the directory with a copy of the original files. */

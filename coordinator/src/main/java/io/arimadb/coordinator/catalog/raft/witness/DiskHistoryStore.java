@@ -59,7 +59,7 @@ public final class DiskHistoryStore {
     public DiskHistoryStore(Path file, int coordinatorId, int originalCount) throws IOException {
         this.file = file;
         this.coordinatorId = coordinatorId;
-        saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        saved = readStoredHistory(file);
         coordinators = CoordinatorSet.fromMessage(saved.getCoordinators());
         isLogResetPending = saved.getIsLogResetPending();
         resetCoordinators(saved.hasCoordinators() ? coordinators.members().size() : originalCount);
@@ -81,8 +81,13 @@ public final class DiskHistoryStore {
      * nothing if it is the only coordinator, whose entries no other leader can have discarded.
      */
     public static Optional<CatalogPosition> readPosition(Path file) throws IOException {
-        StoredDiskHistory stored = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        StoredDiskHistory stored = readStoredHistory(file);
         return stored.getHistory().getBootCountsCount() == 1 ? Optional.empty() : Optional.of(stored.getPosition());
+    }
+
+    /** Returns the contents of the file of a stopped coordinator, or the default instance if it is absent or damaged. */
+    public static StoredDiskHistory readStoredHistory(Path file) throws IOException {
+        return FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
     }
 
     public CoordinatorSet getCoordinators() {
@@ -263,6 +268,10 @@ public final class DiskHistoryStore {
         recordClusterVersion(state.getClusterVersion().number());
         if (state.getLineage().accountsFor(position)) {
             position = state.getLineage().position();
+        }
+        if (state.getCoordinators().start().equals(coordinators.start())) {
+            // A set that a peer has sent has the addresses of that peer's --override-addresses.
+            coordinators = state.getCoordinators();
         }
     }
 
