@@ -22,7 +22,7 @@ The plan was the JDBC driver (2.0.0.1) with Java table functions. A test of its 
 Without streaming, a large result would be materialized first. So the driver's jar now only supplies the library. The
 price is `sql.query.duckdb`, our own binding, where a mistake can crash the process.
 
-DuckDB runs with `threads = 1`, so it has no threads of its own: each query runs on its session's thread, and callbacks
+DuckDB runs with `threads` equal to `external_threads`, so it has no threads of its own: each query runs on its session's thread, and callbacks
 find their statement in a scoped value. One query cannot use several cores, which has not mattered: during a full scan,
 six of eight stack samples were waiting for workers.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `Compiler.compileConstant` gives such a constant the type `numeric` and its shortest decimal.
 
-**Not changed.** `array_position` and `<@` with an array of stored numerics compare doubles, as UNION and COALESCE do.
+Arrays, set operations and arithmetic were [fixed later](numeric-combined-with-long-integer.md).
 
 **Test.** `NumericComparisonTest.comparesWithASubqueryOfAStoredNumeric` and `deleteKeepsARowThatOnlyRoundsToTheSameDouble`.
 

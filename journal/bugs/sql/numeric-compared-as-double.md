@@ -13,7 +13,7 @@ joins and IN subqueries still hash, and it uses only casts and arithmetic that w
 **Rejected.** A text key for both sides would call Java for every stored row, and a new function would fail on the old workers of a rolling upgrade. An OR of equalities for an IN list
 repeats the operand, and thousands of parameters would exceed the limit on an expression's length.
 
-**Not changed.** The result of arithmetic on a stored numeric, and a UNION or COALESCE of one with an exact numeric, are doubles, as docs/queries.md says.
+[A later fix](numeric-combined-with-long-integer.md) covers arithmetic and set operations, and replaces the casts by a function.
 
 **Test.** `NumericComparisonTest`, against PostgreSQL, in scans, fragments and DuckDB.
 

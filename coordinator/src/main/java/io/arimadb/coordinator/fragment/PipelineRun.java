@@ -3,6 +3,7 @@ package io.arimadb.coordinator.fragment;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.TableBlocks;
@@ -23,7 +24,9 @@ import io.arimadb.storage.TableSchema;
 import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,18 +125,30 @@ public final class PipelineRun implements AutoCloseable {
                 reservationFactory.apply("reading the workers' rows"));
     }
 
-    /** Appends the result, which has the columns of {@code schema}, to a table and checks its keys, or adds it to {@code upsert}. Returns the number of rows. */
-    public long writeRows(
+    /**
+     * Appends the result, which has the columns of {@code schema}, to a table and checks its keys, or adds it to {@code upsert}. Returns the number of rows.
+     *
+     * @param allowsFallback whether to return empty after a task's failure, if the transaction has none of the rows. The caller then discards {@code upsert}
+     */
+    public OptionalLong writeRows(
             Pipeline pipeline,
             Transaction transaction,
             String tableName,
             TableSchema schema,
-            @Nullable UpsertEditor upsert) {
+            @Nullable UpsertEditor upsert,
+            Predicate<ArimadbException> allowsFallback) {
         TableAppender table = new TableAppender(transaction, tableName, schema, upsert, reservationFactory);
         FragmentOutput output = new BlockOutputs(table, table.createEmptySeries(), table::addResult);
-        new Fragment(statement, createTemplate(pipeline.splitFragments().getLast()), getLastInput(pipeline), output)
-                .runTasks();
-        return table.finishStatement();
+        try {
+            new Fragment(statement, createTemplate(pipeline.splitFragments().getLast()), getLastInput(pipeline), output)
+                    .runTasks();
+        } catch (ArimadbException e) {
+            if (allowsFallback.test(e) && table.tryDiscardBlocks()) {
+                return OptionalLong.empty();
+            }
+            throw e;
+        }
+        return OptionalLong.of(table.finishStatement());
     }
 
     @Override

@@ -124,6 +124,11 @@ final class TableAppender {
         }
     }
 
+    /** Returns whether the transaction has none of the added rows. */
+    boolean tryDiscardBlocks() {
+        return upsert != null || rowCount == 0;
+    }
+
     /** Checks the primary key, or lets the upsert do so. Returns the number of rows. */
     long finishStatement() {
         DuplicateKeySearch search =

@@ -83,7 +83,8 @@ class CanceledInsertTest {
                     transaction,
                     target,
                     transaction.getWritableSchema(target, Privilege.INSERT),
-                    /* upsert= */ null);
+                    /* upsert= */ null,
+                    _ -> false);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.expression.evaluator;
 
 import com.google.common.base.CharMatcher;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 
 /** LIKE, with a backslash as the escape character. */
@@ -30,6 +31,7 @@ final class LikePatterns {
                 textIndex += Character.charCount(codePoint);
                 patternIndex = pattern.offsetByCodePoints(literalIndex, 1);
             } else if (retryPatternIndex >= 0) {
+                Blocking.checkInterrupted();
                 retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;

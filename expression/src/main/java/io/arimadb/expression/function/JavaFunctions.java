@@ -41,6 +41,7 @@ public final class JavaFunctions {
             DateTimeTemplates.class,
             DecimalArithmetic.class,
             DecimalMoments.class,
+            ExactNumbers.class,
             FloatFunctions.class,
             IntervalFunctions.class,
             NumberTemplates.class,

@@ -31,6 +31,9 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
             "\\[(?<negation>\\^?+)(?<members>]?+(?:\\[:\\w++:]|\\\\.|[^]])*+)]|\\\\(?<escape>.)|\\$|\\{(?!\\d)",
             Pattern.DOTALL);
 
+    /** Matches the end of a group in Java's syntax, in its first group, and otherwise what can contain a literal parenthesis. */
+    private static final Pattern GROUP_END = Pattern.compile("\\[(?:\\\\.|[^]])*+]|\\\\c?.|(\\))", Pattern.DOTALL);
+
     private static final Pattern MEMBER = Pattern.compile("\\[:(\\w++):]|\\\\.|[]\\[&]", Pattern.DOTALL);
 
     /** Alternatives, a repeated group or a non-greedy quantifier. Without these, Java's match is the longest in each part. */
@@ -123,7 +126,16 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
     }
 
     boolean hasMatch(String text) {
-        return pattern.matcher(new InterruptibleText(text)).find();
+        return createMatcher(pattern, new InterruptibleText(text)).find();
+    }
+
+    /**
+     * Compiles {@code source}, in Java's syntax, for {@link #createMatcher}. Groups that match an empty text can backtrack exponentially
+     * without reading a character, so each ends in an empty lookahead, which reads the text's length.
+     */
+    static Pattern compileInterruptibly(String source, int flags) {
+        return Pattern.compile(
+                GROUP_END.matcher(source).replaceAll(element -> element.group(1) == null ? "$0" : "(?=))"), flags);
     }
 
     private static Regex compileRegex(String source, String flags) {
@@ -156,7 +168,9 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
             if (lastReference == 0 && structure.contains("){")) {
                 var _ = RegexParser.parsePattern(pattern); // Refuses the repetitions that Java would fail to match.
             }
-            return new Regex(pattern, Suppliers.memoize(() -> parseIfAmbiguous(structure, pattern, lastReference > 0)));
+            return new Regex(
+                    compileInterruptibly(translated, pattern.flags()),
+                    Suppliers.memoize(() -> parseIfAmbiguous(structure, pattern, lastReference > 0)));
         } catch (PatternSyntaxException e) {
             checkSupported(!e.getDescription().startsWith("Look-behind"), "a lookbehind of unbounded length");
             throw new ArimadbException(
@@ -239,6 +253,7 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
 
         @Override
         public int length() {
+            Blocking.checkInterrupted();
             return text.length();
         }
 

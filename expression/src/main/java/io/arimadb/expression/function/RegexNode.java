@@ -43,7 +43,7 @@ final class RegexNode {
         this.greed = greed;
         this.hasMixedGreed = hasMixedGreed;
         this.divider = divider;
-        this.pattern = Suppliers.memoize(() -> Pattern.compile(source, flags));
+        this.pattern = Suppliers.memoize(() -> Regex.compileInterruptibly(source, flags));
     }
 
     Greed getGreed() {

@@ -9,12 +9,14 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.token.TypeName;
 import io.arimadb.expression.type.PgType;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -80,9 +82,23 @@ final class TextFunctions {
     }
 
     public static List<String> splitText(String text, String delimiter) {
-        return text.isEmpty()
-                ? List.of()
-                : delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
+        if (text.isEmpty() || delimiter.isEmpty()) {
+            return text.isEmpty() ? List.of() : List.of(text);
+        }
+        // The search can take the product of the lengths, and that of the JDK ignores interrupts.
+        List<String> parts = new ArrayList<>();
+        int start = 0;
+        for (int index = text.indexOf(delimiter.charAt(0));
+                index >= 0;
+                index = text.indexOf(delimiter.charAt(0), Math.max(start, index + 1))) {
+            Blocking.checkInterrupted();
+            if (text.startsWith(delimiter, index)) {
+                parts.add(text.substring(start, index));
+                start = index + delimiter.length();
+            }
+        }
+        parts.add(text.substring(start));
+        return parts;
     }
 
     public static String quoteIdentifier(String name) {

@@ -5,6 +5,15 @@ import java.util.List;
 
 /** One step of a {@link Pipeline}. Its expressions and indexes refer to the columns that the preceding step returns. */
 public sealed interface Operator {
+    default List<BoundExpression> listExpressions() {
+        return switch (this) {
+            case Filter filter -> List.of(filter.condition());
+            case Projection projection -> projection.expressions();
+            case Join join -> join.keys();
+            default -> List.of();
+        };
+    }
+
     /** Keeps the rows for which {@code condition} is true. */
     record Filter(BoundExpression condition) implements Operator {}
 

@@ -128,7 +128,7 @@ public record Pipeline(List<Operator> operators, BitSet scannedColumns, Map<Inte
     }
 
     /** The candidates of IN are held in one table. */
-    private static int countVectors(List<BoundExpression> expressions) {
+    public static int countVectors(List<BoundExpression> expressions) {
         return expressions.stream()
                 .filter(expression -> !(expression instanceof InputColumn) && !expression.equals(Expressions.UNUSED))
                 .mapToInt(expression -> 1

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.common.ArimadbException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LikePatternsTest {
     @Test
-    @ExpectedToFail(value = "the match does not check for an interruption", withExceptions = AssertionError.class)
     void interruptionEndsAQuadraticMatch() {
         Thread.currentThread().interrupt();
         try {

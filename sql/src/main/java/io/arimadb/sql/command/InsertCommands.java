@@ -1,11 +1,15 @@
 package io.arimadb.sql.command;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.copy.ColumnSelection;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.Tokenizer;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.PreparedQuery;
@@ -87,7 +91,7 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
     }
 
     Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes, Destination destination) {
-        PreparedQuery query = engine.prepare(insert.query().sql(), declaredTypes, context);
+        PreparedQuery query = engine.prepare(insert.query().sql(), inferParameterTypes(insert, declaredTypes), context);
         return new Plan(query.getParameterTypes(), null, parameters -> {
             query.refreshPlan(context);
             ColumnSelection selection = selectColumns(
@@ -111,6 +115,23 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
                 }
             })));
         });
+    }
+
+    private List<PgType> inferParameterTypes(Statement.InsertQuery insert, List<PgType> declaredTypes) {
+        String sql = insert.query().sql();
+        boolean hasUndeclaredParameter = Tokenizer.tokenize(sql).stream()
+                .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                .map(token -> Ints.tryParse(token.value()))
+                .anyMatch(number -> number != null
+                        && number > 0
+                        && Iterables.get(declaredTypes, number - 1, PgType.UNKNOWN) == PgType.UNKNOWN);
+        if (!hasUndeclaredParameter) {
+            return declaredTypes;
+        }
+        ColumnSelection targets = ColumnSelection.of(
+                context.getTransaction().getWritableSchema(insert.tableName(), Privilege.INSERT), insert.columnNames());
+        return engine.inferParameterTypes(
+                sql, declaredTypes, Lists.transform(targets.getColumns(), ColumnTypes::getDeclaredType), context);
     }
 
     /** Appends the rows of {@code cursor}, which have {@code columns}, and returns their count. */

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,17 @@ public final class DuckDbQueryEngine implements QueryEngine {
     }
 
     @Override
+    public List<PgType> inferParameterTypes(
+            String sql, List<PgType> declaredTypes, List<PgType> targetTypes, QueryContext context) {
+        try (StatementScope scope = new StatementScope(coordinator, context)) {
+            return runCompilation(
+                    context,
+                    (database, memory) ->
+                            QueryPlan.inferParameterTypes(sql, declaredTypes, targetTypes, database, scope, memory));
+        }
+    }
+
+    @Override
     public Optional<String> findFault() {
         return processes.findFault();
     }
@@ -84,15 +96,20 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
     private PlanCache.Entry compilePlan(
             String sql, List<PgType> parameterTypes, Map<Integer, Integer> scalesByParameter, StatementScope scope) {
-        QueryContext context = scope.getContext();
+        return runCompilation(
+                scope.getContext(),
+                (database, memory) -> new PlanCache.Entry(
+                        new QueryPlan(sql, parameterTypes, scalesByParameter, database, scope, memory),
+                        scalesByParameter));
+    }
+
+    private <T> T runCompilation(QueryContext context, BiFunction<RemoteDatabase, PlanningMemory, T> compilation) {
         return PlanningMemory.runCompilation(budget, context.getUserIdentity(), memory -> {
             try (var _ = planningPermits.acquireExpiringPermit(
                     context.getUserIdentity(), SqlLimits.ADMISSION_PERMIT_TIMEOUT)) {
                 RemoteDatabase database =
                         new RemoteDatabase(processes, budget, context, /* readsTables= */ false, memory);
-                return new PlanCache.Entry(
-                        new QueryPlan(sql, parameterTypes, scalesByParameter, database, scope, memory),
-                        scalesByParameter);
+                return compilation.apply(database, memory);
             }
         });
     }

@@ -30,6 +30,9 @@ public final class PgCatalog {
     private static final ImmutableSet<String> CATALOG_FUNCTION_NAMES = findNames(CATALOG_FUNCTIONS, MACRO_PATTERN);
     private static final ImmutableSet<String> VIEW_NAMES = findNames(VIEWS, "CREATE (?:VIEW|TABLE) \"([\\w.]+)\"");
 
+    private static final ImmutableSet<String> REGCLASS_FUNCTION_NAMES =
+            findNames(CATALOG_FUNCTIONS, MACRO_PATTERN + "\\(requested_relation\\)");
+
     private PgCatalog() {}
 
     public static String getSetupScript() {
@@ -43,6 +46,11 @@ public final class PgCatalog {
     /** Returns whether a macro defines {@code functionName}. A macro may expand to a subquery. */
     public static boolean hasFunction(String functionName) {
         return CATALOG_FUNCTION_NAMES.contains(functionName);
+    }
+
+    /** Returns whether the only parameter of {@code functionName} is a {@code regclass}. Its macro calls it {@code requested_relation}. */
+    public static boolean takesRegclass(String functionName) {
+        return REGCLASS_FUNCTION_NAMES.contains(functionName);
     }
 
     /** Returns DuckDB's name for a catalog relation; {@code schema} is empty if the reference has none. */

@@ -18,6 +18,13 @@ public interface QueryEngine extends AutoCloseable {
      */
     PreparedQuery prepare(String sql, List<PgType> parameterTypes, QueryContext context);
 
+    /**
+     * Returns {@code declaredTypes} with the inferred types of the parameters of {@code sql}. One that is a whole result column, and has no other use
+     * with a type, gets that column's element of {@code targetTypes}.
+     */
+    List<PgType> inferParameterTypes(
+            String sql, List<PgType> declaredTypes, List<PgType> targetTypes, QueryContext context);
+
     /** Describes why queries cannot run, if so. It does not block. */
     Optional<String> findFault();
 

@@ -111,10 +111,10 @@ CREATE MACRO postgres_has_table_privilege
 
 -- Sizes count one replica.
 
-CREATE MACRO postgres_pg_relation_size(requested) AS
-    (SELECT relation_bytes FROM arimadb_scan('relations') WHERE relation_id = get_relation_id(requested));
-CREATE MACRO postgres_pg_table_size(requested) AS postgres_pg_relation_size(requested);
-CREATE MACRO postgres_pg_total_relation_size(requested) AS postgres_pg_relation_size(requested);
+CREATE MACRO postgres_pg_relation_size(requested_relation) AS
+    (SELECT relation_bytes FROM arimadb_scan('relations') WHERE relation_id = get_relation_id(requested_relation));
+CREATE MACRO postgres_pg_table_size(requested_relation) AS postgres_pg_relation_size(requested_relation);
+CREATE MACRO postgres_pg_total_relation_size(requested_relation) AS postgres_pg_relation_size(requested_relation);
 
 -- Every type is on the search path. A primary key is visible if its table is.
 

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewTest extends SqlTestBase {
     @BeforeEach
@@ -101,12 +100,23 @@ class ViewTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail("a regclass literal is resolved when the query runs")
     void bindsARegclassLiteral() throws SQLException {
         execute("CREATE VIEW v AS SELECT relpersistence FROM pg_class WHERE oid = 't'::regclass");
         execute("CREATE TEMP TABLE t (i integer)");
 
         assertThat(queryRows("TABLE v")).containsExactly("p");
+    }
+
+    @Test
+    void bindsEveryFormOfARegclassLiteral() throws SQLException {
+        execute("""
+        CREATE VIEW v AS SELECT ' T '::regclass::oid, CAST('"t"' AS regclass)::oid AS quoted, pg_table_size('t'),
+            'pg_class'::regclass::oid AS system, '1259'::regclass::oid AS number""");
+        List<String> expected = queryRows("TABLE v");
+        execute("CREATE TEMP TABLE t (i integer); SET search_path = pg_catalog");
+
+        assertThat(queryRows("TABLE public.v")).isEqualTo(expected);
+        execute("RESET search_path");
     }
 
     @Test

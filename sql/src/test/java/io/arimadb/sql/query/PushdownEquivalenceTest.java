@@ -2,6 +2,7 @@ package io.arimadb.sql.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.sql.SqlAssertions;
 import io.arimadb.sql.SqlTestBase;
 import java.math.BigDecimal;
 import java.sql.SQLException;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No pushdown changes a result: each query gives the same rows when a subquery hides the table from it, and when
  * the workers run fragments of it. */
@@ -210,23 +210,61 @@ class PushdownEquivalenceTest extends SqlTestBase {
                 SELECT ts = (SELECT x FROM draw) FROM t WHERE ts = (SELECT x FROM draw)""")).containsExactly("t");
     }
 
-    @Test
-    @ExpectedToFail(value = "the workers compute a join's key before WHERE", withExceptions = SQLException.class)
-    void whereGuardsTheKeyOfAJoinOnTheWorkers() throws SQLException {
-        execute("""
-                CREATE TABLE t AS SELECT i AS ts, CASE WHEN i % 100 = 0 THEN 'unknown' ELSE (i % 10)::text END AS device
-                    FROM generate_series(1, 1000) i;
-                CREATE TABLE u AS SELECT i AS meter_id FROM generate_series(0, 9) i""");
+    /** The rows are not aggregated, and the last one would fail, so only the order of the workers' operators can help. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t JOIN u ON meter_id = device::int WHERE device <> 'unknown'",
+                "t LEFT JOIN u ON meter_id = device::int WHERE device ~ '^[0-9]+$'",
+                "t JOIN u ON device ~ '^[0-9]+$' AND meter_id = device::int",
+                "t, u WHERE device <> 'unknown' AND meter_id = device::int",
+                "t JOIN u ON meter_id = ts % 10 AND 1 / (1000 - ts) >= 0 WHERE ts <> 1000 OR ts < 0"
+            })
+    void filterPrecedesTheJoinThatItGuards(String source) throws SQLException {
+        createDevices();
+        execute("SET min_fragment_rows = 0");
 
-        assertThat(queryWithFragments(
-                        "SELECT count(*) FROM t JOIN u ON meter_id = device::int WHERE device <> 'unknown'"))
-                .containsExactly("990");
+        assertThat(String.join("\n", queryRows("EXPLAIN SELECT ts, meter_id FROM " + source)))
+                .containsPattern("(?s)Workers: scan t.*Filter.*[Jj]oin");
+        assertThat(queryRows("SELECT ts, meter_id FROM " + source)).hasSize(999);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ts FROM t JOIN u ON meter_id = device::int WHERE array_position(ARRAY[device], 'unknown') IS NULL",
+                "SELECT sum(device::int) FROM t GROUP BY ts, device HAVING device ~ '^[0-9]+$'",
+                "SELECT ts FROM (SELECT ts, sum(device::int) FROM t GROUP BY ts) AS sums WHERE ts % 1000 <> 0",
+                "SELECT ts FROM t JOIN u ON meter_id = ts % 10 WHERE length(repeat('x', 20000) || ts) > 0 AND device <> 'unknown'"
+            })
+    void coordinatorComputesAQueryThatFailsOnlyOnTheWorkers(String query) throws SQLException {
+        createDevices();
+        execute("SET min_fragment_rows = 0; CREATE TEMP TABLE results (ts bigint)");
+
+        assertThat(queryRows(query)).hasSize(999);
+        assertThat(execute("INSERT INTO results " + query)).isEqualTo(999);
+        assertThat(queryRows("SELECT count(*) FROM results")).containsExactly("999");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the fragment planner inlines the chain, and its error is not caught",
-            withExceptions = SQLException.class)
+    void unguardedErrorOfAJoinStands() throws SQLException {
+        createDevices();
+        execute("SET min_fragment_rows = 0");
+
+        SqlAssertions.assertSqlError("22P02", () -> execute("SELECT count(*) FROM t JOIN u ON meter_id = device::int"));
+        SqlAssertions.assertSqlError(
+                "22P02", () -> execute("INSERT INTO u SELECT ts FROM t JOIN u ON meter_id = device::int"));
+        assertThat(queryRows("SELECT count(*) FROM u")).containsExactly("10");
+    }
+
+    private void createDevices() throws SQLException {
+        execute("""
+            CREATE TABLE t AS SELECT i AS ts, CASE WHEN i = 1000 THEN 'unknown' ELSE (i % 10)::text END AS device
+                FROM generate_series(1, 1000) i;
+            CREATE TABLE u AS SELECT i AS meter_id FROM generate_series(0, 9) i""");
+    }
+
+    @Test
     void coordinatorComputesAChainOfCommonTablesThatIsTooLargeToInline() throws SQLException {
         execute("SELECT arima_generate('t', 1000)");
         StringBuilder steps = new StringBuilder("WITH step0 AS (SELECT ts, value FROM t)");

@@ -45,6 +45,21 @@ class SpillIntegrityTest {
         }
     }
 
+    /** One hash table for these groups would exceed the memory limit while it doubles. */
+    @Test
+    void countsMoreGroupsThanOneHashTableHolds() {
+        try (EmbeddedDatabase database =
+                        new EmbeddedDatabase(List.of(), "", BaseViews::describeBaseView, spillDirectory.toString());
+                ResultCursor cursor = database.executeQuery(
+                        "SELECT count(*) FROM (SELECT i * 3 FROM range(24000000) t(i) EXCEPT SELECT 3)",
+                        _ -> null,
+                        BaseViews::describeBaseView,
+                        ZoneOffset.UTC)) {
+            assertThat(cursor.next()).isTrue();
+            assertThat(cursor.getValue(0)).isEqualTo(23_999_999L);
+        }
+    }
+
     private static void executeQuery(EmbeddedDatabase database, String sql) {
         try (ResultCursor cursor = database.executeQuery(sql, _ -> null, BaseViews::describeBaseView, ZoneOffset.UTC)) {
             cursor.fillBuffer();

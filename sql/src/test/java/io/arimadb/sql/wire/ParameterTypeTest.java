@@ -8,10 +8,8 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.SqlTestBase;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undeclared parameter has the type of its first use, as in PostgreSQL 15. */
 class ParameterTypeTest extends SqlTestBase {
@@ -48,10 +46,17 @@ class ParameterTypeTest extends SqlTestBase {
         assertThat(describeParameter(sql)).isEqualTo(expectedType);
     }
 
-    @Test
-    @ExpectedToFail(value = "a parameter in a select list is text", withExceptions = AssertionError.class)
-    void parameterThatAQueryInsertsHasTheTypeOfItsColumn() throws Exception {
-        assertThat(describeParameter("INSERT INTO u SELECT $1")).isEqualTo(PgType.DATE);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        INSERT INTO u SELECT $1                                                     | DATE
+        INSERT INTO u (SELECT $1 AS day FROM t LIMIT 1) ON CONFLICT DO NOTHING      | DATE
+        INSERT INTO t (day, price, ts) SELECT *, $1, now() FROM u                   | NUMERIC
+        INSERT INTO u SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM u WHERE ts = $1)    | DATE
+        INSERT INTO t WITH days AS (TABLE u) SELECT $1, ts FROM days                | TIMESTAMPTZ
+        INSERT INTO u SELECT $1::timestamp                                          | TIMESTAMP
+        """)
+    void parameterThatAQueryInsertsHasTheTypeOfItsColumn(String sql, PgType expectedType) throws Exception {
+        assertThat(describeParameter(sql)).isEqualTo(expectedType);
     }
 
     private static PgType describeParameter(String sql) throws Exception {

@@ -12,7 +12,12 @@ import io.arimadb.testing.TestLaunchSettings;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -81,10 +86,34 @@ class FragmentMemoryTest {
     }
 
     @Test
-    void refusesTheTextsOfManyExpressions() {
-        assertRefused(createSum(60, "length(max(repeat('x', 900) || ts || '-%d'))"::formatted));
+    void coordinatorComputesTheTextsOfManyExpressions() throws SQLException {
+        assertThat(queryLong(createSum(60, "length(max(repeat('x', 900) || ts || '-%d'))"::formatted)))
+                .isEqualTo(10 * 905 + 50 * 906);
     }
 
+    /** The three smaller sides fit a worker's cache only one at a time. */
+    @Test
+    void coordinatorComputesJoinsThatExceedAWorker() throws SQLException {
+        assertThat(queryLong("""
+            SELECT count(a.value + b.value + c.value) FROM readings AS r
+            JOIN (SELECT * FROM readings WHERE ts < 400000) AS a ON a.ts = r.ts
+            JOIN (SELECT * FROM readings WHERE ts < 400000) AS b ON b.ts = r.ts - 1
+            JOIN (SELECT * FROM readings WHERE ts < 400000) AS c ON c.ts = r.ts - 2""")).isEqualTo(399_998);
+    }
+
+    /** Each join needs about half of the user's share of the coordinator's budget while it reads its smaller side. */
+    @Test
+    void simultaneousJoinsDoNotWaitForEachOther() throws Exception {
+        Callable<Long> join = () -> queryLong("""
+            SELECT count(name) FROM readings JOIN (SELECT i::bigint AS ts, 'meter-' || i AS name FROM generate_series(1, 120000) AS i) AS names USING (ts)""");
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Long> count : executor.invokeAll(Collections.nCopies(8, join))) {
+                assertThat(count.get()).isEqualTo(120_000);
+            }
+        }
+    }
+
+    /** The worker refuses its task, and the query also exceeds the memory of a query process. */
     @Test
     void refusesManyLongConstants() {
         assertRefused(createSum(
@@ -106,8 +135,8 @@ class FragmentMemoryTest {
 
     private static void assertRefused(String sql) {
         assertThatThrownBy(() -> queryLong(sql))
-                .hasFieldOrPropertyWithValue("SQLState", "54000")
-                .hasMessageContaining("the limit for one task in a worker's memory budget");
+                .hasFieldOrPropertyWithValue("SQLState", "53200")
+                .hasMessageContaining("memory limit of");
     }
 
     private static long queryLong(String sql) throws SQLException {

@@ -219,10 +219,10 @@ class FragmentQueryTest {
                 WHERE quality IN ('A', 'E') GROUP BY 1 ORDER BY 2"""))
                 .containsExactly(
                         "Workers: scan fragment_readings",
+                        "  Filter (quality IN ('A', 'E'))",
                         "  Join on meter, with the broadcast of:",
                         "    Workers: scan fragment_meters",
                         "    Coordinator: select list",
-                        "  Filter (quality IN ('A', 'E'))",
                         "  Aggregate sum(kwh) by feeder",
                         "Workers: exchange by feeder",
                         "  Merge groups",

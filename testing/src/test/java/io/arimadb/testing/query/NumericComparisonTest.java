@@ -103,6 +103,41 @@ class NumericComparisonTest {
         assertEqualRows(minFragmentRows, queries);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void combinesWithLongIntegers(int minFragmentRows) throws SQLException {
+        String stored = "SELECT id FROM compared";
+        String integers = "SELECT n FROM compared_integers";
+        List<String> queries = new ArrayList<>();
+        for (String operation : List.of("INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL")) {
+            queries.add("SELECT id::float8 FROM (%s %s %s) AS s ORDER BY 1".formatted(stored, operation, integers));
+            queries.add("SELECT n::text FROM (%s %s %s) AS s ORDER BY 1".formatted(integers, operation, stored));
+        }
+        String pairs = " FROM compared AS a JOIN compared_integers AS b USING (ts) ";
+        queries.addAll(List.of(
+                "SELECT ts, array_position(ARRAY[id, 1], n)" + pairs + "ORDER BY ts",
+                "SELECT ts FROM compared WHERE ARRAY[id] <@ ARRAY[871687120000000011, 871687120000000100]::numeric(20)[] ORDER BY ts",
+                "SELECT (id - n)::bigint, (n - id)::bigint, (id + -871687120000000011)::bigint, (n % id)::bigint"
+                        + pairs + "WHERE ts < 3 ORDER BY ts",
+                "SELECT coalesce(n, id)::float8" + pairs + "WHERE ts IN (2, 4, 5) ORDER BY ts",
+                "SELECT id::float8 FROM (SELECT n AS id FROM compared_integers) AS a JOIN compared USING (id) WHERE id > 0 ORDER BY 1",
+                SELECT_IDS.formatted(
+                        "id > " + "(SELECT count(*) FROM compared WHERE id > ".repeat(6) + "0" + ")".repeat(6))));
+        assertEqualRows(minFragmentRows, queries);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM compared UNION SELECT n FROM compared_integers",
+                "SELECT coalesce(n, id) FROM compared JOIN compared_integers USING (ts)",
+                "SELECT greatest(id, 871687120000000011) FROM compared",
+                "SELECT CASE WHEN ts = 1 THEN 871687120000000011::numeric ELSE id END FROM compared"
+            })
+    void refusesAResultThatWouldRoundAnInteger(String sql) {
+        assertThat(servers.compareQuery(sql).actual().toString()).contains("22003");
+    }
+
     /** The scan evaluates the subquery once, and compares the column with its value. */
     @ParameterizedTest
     @ValueSource(strings = {"compared_integers WHERE n", "compared WHERE id"})

@@ -8,6 +8,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.Priority;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.vector.BatchCodec;
 import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.rpc.RpcCalls;
@@ -86,7 +87,11 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
                                 .mapToLong(blocks::getUsedBytes)
                                 .sum(),
                 budget);
-        broadcasts = new BudgetedCache(budget, "the broadcasts of joins", budget.getMaxShareBytes() / 2);
+        broadcasts = new BudgetedCache(budget, "the broadcasts of joins", getMaxBroadcastBytes(budget));
+    }
+
+    private static long getMaxBroadcastBytes(MemoryBudget budget) {
+        return budget.getMaxShareBytes() / 2;
     }
 
     @Override
@@ -105,6 +110,10 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
     @Override
     public void storeBroadcast(BroadcastMessage request, StreamObserver<Acknowledgement> observer) {
         RpcCalls.respondInterruptibly(observer, () -> {
+            SqlLimits.checkLimit(
+                    "the bytes of a worker's heap for the smaller sides of a query's joins",
+                    BROADCAST_HEAP_FACTOR * request.getTotalHeapBytes(),
+                    getMaxBroadcastBytes(budget));
             var _ = broadcasts.getValue(
                     request.getId(),
                     BROADCAST_HEAP_FACTOR * request.getHeapBytes(),

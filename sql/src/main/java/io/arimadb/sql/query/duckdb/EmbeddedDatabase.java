@@ -32,10 +32,15 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
      * days. The third causes an internal error for an unused aggregate of a correlated subquery.
      * The fourth removes a join whose duplicates a LIMIT or a window function counts.
      *
+     * <p>All threads are external, so each statement runs on its caller's. With fewer than three, DuckDB grows one hash table for all groups, which it cannot spill.
+     *
      * <p>Spilled rows are encrypted for the authentication tags, which are DuckDB's only check of those files. Its built-in cipher is unsafe only for secrecy.
      */
     private static final String SETTINGS = """
-            SET threads = 1;
+            SET threads = 3;
+            SET external_threads = 3;
+            SET allocator_flush_threshold = '16MiB';
+            SET allocator_bulk_deallocation_flush_threshold = '16MiB';
             SET async_threads = 0;
             SET memory_limit = '%dMiB';
             SET temp_directory = %%s;

@@ -3,7 +3,6 @@ package io.arimadb.sql.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.bound.BoundExpression;
@@ -12,6 +11,7 @@ import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.evaluator.Values;
 import io.arimadb.expression.evaluator.VectorEvaluator;
 import io.arimadb.expression.plan.JoinKind;
+import io.arimadb.expression.plan.Pipeline;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.vector.BatchCodec;
 import io.arimadb.expression.vector.ValueVector;
@@ -22,6 +22,7 @@ import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 
 /**
  * The smaller side of a join. The coordinator computes its rows and sends them to each worker.
@@ -52,34 +54,84 @@ record Broadcast(
         return isSendable ? WorkerRelation.readColumn(index, type) : new Opaque("NULL", type);
     }
 
-    /** A broadcast whose query can run. */
-    record Compiled(Broadcast broadcast, CompiledSelect select) {
-        /**
-         * Returns empty if the columns in {@code usedColumns} and the keys exceed {@link #MAX_BYTES}, or after a data error. Only the
-         * plan without fragments can tell whether a condition guards the row that has caused that.
-         */
-        Optional<BroadcastMessage> createMessage(BitSet usedColumns, Execution execution) {
+    /** Other work holds the memory for the next rows of a broadcast. */
+    private static final class ShortageException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final long requestedBytes;
+
+        ShortageException(long requestedBytes) {
+            super("the broadcasts need " + requestedBytes + " bytes");
+            this.requestedBytes = requestedBytes;
+        }
+    }
+
+    /**
+     * Returns the messages of the {@code broadcasts} of {@code pipeline}, whose frames {@code reservation} then covers, or empty if one
+     * exceeds {@link #MAX_BYTES}. After a shortage it releases all memory, waits for more, and reads the rows again.
+     */
+    static Optional<List<BroadcastMessage>> createMessages(
+            List<Compiled> broadcasts, Pipeline pipeline, Execution execution, MemoryBudget.Reservation reservation) {
+        while (true) {
             try {
-                return encodeRows(usedColumns, execution);
-            } catch (ArimadbException e) {
-                if (e.getCode().getSqlState().matches("2[12]...")) {
-                    return Optional.empty();
-                }
-                throw e;
+                return encodeBroadcasts(broadcasts, pipeline, execution, reservation);
+            } catch (ShortageException e) {
+                reservation.close();
+                reservation.resize(e.requestedBytes, SqlLimits.MEMORY_TIMEOUT);
             }
         }
+    }
 
-        private Optional<BroadcastMessage> encodeRows(BitSet usedColumns, Execution execution) {
+    private static Optional<List<BroadcastMessage>> encodeBroadcasts(
+            List<Compiled> broadcasts, Pipeline pipeline, Execution execution, MemoryBudget.Reservation reservation) {
+        List<BroadcastMessage> messages = new ArrayList<>();
+        for (Compiled broadcast : broadcasts) {
+            long keptBytes = countFrameBytes(messages);
+            Optional<BroadcastMessage> message = broadcast.encodeRows(
+                    requireNonNull(pipeline.broadcastColumns().get(messages.size())),
+                    execution,
+                    rowBytes -> reserveRows(reservation, keptBytes, rowBytes));
+            if (message.isEmpty()) {
+                reservation.close();
+                return Optional.empty();
+            }
+            messages.add(message.get());
+        }
+        reservation.shrinkTo(countFrameBytes(messages));
+        long totalHeapBytes =
+                messages.stream().mapToLong(BroadcastMessage::getHeapBytes).sum();
+        return Optional.of(messages.stream()
+                .map(message ->
+                        message.toBuilder().setTotalHeapBytes(totalHeapBytes).build())
+                .toList());
+    }
+
+    private static long countFrameBytes(List<BroadcastMessage> messages) {
+        return messages.stream().mapToLong(message -> message.getFrame().size()).sum();
+    }
+
+    /** The builders' arrays and the frame take three times {@code rowBytes}. The margins bound the number of resizes and of repeated reads. */
+    private static void reserveRows(MemoryBudget.Reservation reservation, long keptBytes, long rowBytes) {
+        if (keptBytes + 3 * rowBytes > reservation.getByteCount()
+                && !reservation.tryResizeByEviction(keptBytes + Math.min(4 * rowBytes, 3 * MAX_BYTES))) {
+            throw new ShortageException(keptBytes + Math.min(8 * rowBytes, 3 * MAX_BYTES));
+        }
+    }
+
+    /** A broadcast whose query can run. */
+    record Compiled(Broadcast broadcast, CompiledSelect select) {
+        /** Returns empty if the columns in {@code usedColumns} and the keys exceed {@link #MAX_BYTES}. */
+        private Optional<BroadcastMessage> encodeRows(
+                BitSet usedColumns, Execution execution, LongConsumer sizeListener) {
             List<BoundExpression> keys =
                     broadcast.keys().stream().map(execution::bindParameters).toList();
             BitSet readColumns = (BitSet) usedColumns.clone();
             keys.forEach(key -> readColumns.or(
                     Expressions.findInputColumns(key).get(broadcast.firstColumnIndex(), Integer.MAX_VALUE)));
-            MemoryBudget.Reservation reservation = execution.openReservation("the smaller side of a join");
-            return readRows(readColumns, execution, reservation).map(rows -> {
+            return readRows(readColumns, execution, sizeListener).map(rows -> {
                 VectorBatch keyed = rows.appendColumns(computeKeys(rows, keys, execution.getTimeZone()));
                 byte[] frame = new BatchCodec().encodeFrame(keyed);
-                reservation.shrinkTo(frame.length);
+
                 return BroadcastMessage.newBuilder()
                         .setId(UUID.randomUUID().toString())
                         .setFrame(UnsafeByteOperations.unsafeWrap(frame))
@@ -89,8 +141,7 @@ record Broadcast(
             });
         }
 
-        private Optional<VectorBatch> readRows(
-                BitSet columns, Execution execution, MemoryBudget.Reservation reservation) {
+        private Optional<VectorBatch> readRows(BitSet columns, Execution execution, LongConsumer sizeListener) {
             int[] indexes = columns.stream().toArray();
             Map<Integer, VectorBuilder> builders = new HashMap<>();
             ColumnType[] vectorTypes = Arrays.stream(indexes)
@@ -112,12 +163,9 @@ record Broadcast(
                     }
                     byteCount += (long) Long.BYTES * broadcast.keys().size();
                     if (byteCount > MAX_BYTES || (broadcast.kind() == JoinKind.SCALAR && rowCount > 0)) {
-                        reservation.close();
                         return Optional.empty();
                     }
-                    if (3 * byteCount > reservation.getByteCount()) {
-                        reservation.resize(Math.min(4 * byteCount, 3 * MAX_BYTES), SqlLimits.MEMORY_TIMEOUT);
-                    }
+                    sizeListener.accept(byteCount);
                 }
             }
             return Optional.of(new VectorBatch(

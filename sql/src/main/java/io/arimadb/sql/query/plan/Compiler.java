@@ -78,9 +78,16 @@ final class Compiler implements Environment {
     /**
      * Returns {@code declaredTypes} with the types of the other parameters of {@code query}. As in PostgreSQL, the first use
      * decides. A compilation visits the uses in another order, since it pushes conditions down first.
+     *
+     * @param targetTypes those to which the leading result columns are assigned
      */
     static List<PgType> inferParameterTypes(
-            Database database, StatementScope scope, PlanningMemory memory, Node query, List<PgType> declaredTypes) {
+            Database database,
+            StatementScope scope,
+            PlanningMemory memory,
+            Node query,
+            List<PgType> declaredTypes,
+            List<PgType> targetTypes) {
         Compiler compiler = new Compiler(database, scope, memory, query, declaredTypes, Map.of());
         if (compiler.parameterTypes.contains(PgType.UNKNOWN)) {
             long keptBytes = memory.getKeptBytes();
@@ -88,7 +95,7 @@ final class Compiler implements Environment {
             // The compilation reports an error.
             var _ = tryCompile(() -> {
                 Analyzer.resolveQuery(copy, compiler, /* pushesDown= */ false);
-                return QueryTranslator.translateStatement(copy, compiler);
+                return QueryTranslator.translateAssignments(copy, targetTypes, compiler);
             });
             memory.addBytes(keptBytes - memory.getKeptBytes());
         }
@@ -192,6 +199,10 @@ final class Compiler implements Environment {
 
     long countStoredRows(TableSource scan) {
         return scope.getTables().getTable(scan.tableName()).storedRowCount();
+    }
+
+    boolean canRunOnWorkers(FragmentSource source) {
+        return source.canRunOnWorkers(scope.getTables().getCatalogState().getClusterVersion());
     }
 
     boolean isLarge(TableSource scan) {

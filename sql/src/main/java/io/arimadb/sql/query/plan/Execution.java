@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Execution implements AutoCloseable {
     private final Map<String, ScanSource> openSources = new HashMap<>();
     private final IdentityHashMap<Source, PgType> timeTypesBySource = new IdentityHashMap<>();
     private final IdentityHashMap<FragmentSource, Optional<PipelineRun>> runsBySource = new IdentityHashMap<>();
+    private final IdentityHashMap<FragmentSource, ArimadbException> failuresBySource = new IdentityHashMap<>();
     private final List<Runnable> cleanups = new ArrayList<>();
     private final Map<String, ScanSource> baseViews = new ConcurrentHashMap<>();
 
@@ -80,9 +82,28 @@ final class Execution implements AutoCloseable {
     Optional<PipelineRun> startPipeline(FragmentSource source) {
         // The run's broadcasts can start other pipelines, which computeIfAbsent forbids.
         if (!runsBySource.containsKey(source)) {
-            runsBySource.put(source, source.startRun(this));
+            runsBySource.put(source, callFragment(source, () -> source.startRun(this)));
         }
         return requireNonNull(runsBySource.get(source));
+    }
+
+    /** Returns the result of {@code step}, a part of the run of {@code source}, and keeps its failure for {@link #findFailure}. */
+    <T> T callFragment(FragmentSource source, Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (ArimadbException e) {
+            failuresBySource.put(source, e);
+            throw e;
+        }
+    }
+
+    Optional<ArimadbException> findFailure(FragmentSource source) {
+        return Optional.ofNullable(failuresBySource.get(source));
+    }
+
+    /** Releases the run of {@code source}, if it has started. */
+    void closePipeline(FragmentSource source) {
+        runsBySource.getOrDefault(source, Optional.empty()).ifPresent(PipelineRun::close);
     }
 
     /** Returns a reservation of no bytes, which ends with this execution. */

@@ -44,17 +44,22 @@ final class FragmentPlanner {
         Node query = plainQuery.copyTree();
         FragmentPlanner planner = new FragmentPlanner(compiler);
         inlineCommonTables(query);
-        planner.rewriteTree(query, /* isRoot= */ true);
+        // Inlining a subquery's columns can exceed a limit that the query itself does not.
+        if (Compiler.tryCompile(() -> planner.rewriteStatement(query)).isEmpty()) {
+            return plain;
+        }
         CompiledSelect select = plainVariants
                 .filter(_ -> !planner.sources.isEmpty())
-                .flatMap(variants -> Compiler.tryCompile(() -> planner.compileRemainder(query, plain, variants)))
+                .flatMap(variants -> Compiler.tryCompile(
+                        () -> planner.compileRemainder(query, plain, variants, FragmentFallback.forQuery(plainQuery))))
                 .filter(rewritten -> rewritten.columns().equals(plain.columns()))
                 .orElse(plain);
         return new CompiledSelect(
                 select.outline(), select.columns(), select.executor(), Optional.ofNullable(planner.wholeQuery));
     }
 
-    private CompiledSelect compileRemainder(Node query, CompiledSelect plain, QueryVariants plainVariants) {
+    private CompiledSelect compileRemainder(
+            Node query, CompiledSelect plain, QueryVariants plainVariants, FragmentFallback fallback) {
         QueryTranslator.Translation translation = QueryVariants.translateWithTextTimes(query, compiler);
         // A condition can guard a subquery, but not the fragments inside it. So a data error repeats the query without
         // them.
@@ -62,16 +67,20 @@ final class FragmentPlanner {
                 ? new QueryVariants(
                         translation.sql(), plainVariants.guardedSql().or(() -> Optional.of(plainVariants.sql())))
                 : QueryVariants.translateVariants(query, translation, compiler);
-        List<FragmentSource> sizeDependent =
-                sources.stream().filter(FragmentSource::dependsOnSizes).toList();
+        List<FragmentSource> usedSources = List.copyOf(sources);
         return new CompiledSelect(
                 query,
                 translation.columns(),
-                execution -> sizeDependent.stream()
-                                .allMatch(source ->
-                                        execution.startPipeline(source).isPresent())
-                        ? variants.executeQuery(execution)
-                        : plain.executor().apply(execution));
+                execution -> fallback.executeQuery(
+                        execution,
+                        usedSources,
+                        () -> variants.executeQuery(execution),
+                        () -> plain.executor().apply(execution)));
+    }
+
+    private Node rewriteStatement(Node query) {
+        rewriteTree(query, /* isRoot= */ true);
+        return query;
     }
 
     private void rewriteTree(Node node, boolean isRoot) {
@@ -91,12 +100,12 @@ final class FragmentPlanner {
                                         .isPresent()))
                         .map(results -> select.orElseThrow().getRelation().createSource(results, compiler))
                         .map(source -> select.orElseThrow().isOrdered() ? source.withDroppedOrder() : source)
-                        .filter(FragmentSource::fitsInTask)
+                        .filter(compiler::canRunOnWorkers)
                         .orElse(null);
             }
             // A source that depends on sizes starts before the query, where no condition can guard it.
             Optional<FragmentSource> source = select.flatMap(WorkerSelect::replaceInput)
-                    .filter(FragmentSource::fitsInTask)
+                    .filter(compiler::canRunOnWorkers)
                     .filter(found -> subqueryDepth == 0 || !found.dependsOnSizes());
             if (source.isPresent()) {
                 sources.add(source.get());

@@ -1,22 +1,26 @@
 package io.arimadb.sql.query.plan;
 
-import static java.util.Objects.requireNonNull;
-
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.fragment.PipelineRun;
 import io.arimadb.coordinator.fragment.ResultReader;
 import io.arimadb.coordinator.table.KeySelection;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.evaluator.RowEvaluator;
 import io.arimadb.expression.evaluator.StrictFunctions;
 import io.arimadb.expression.evaluator.Values;
+import io.arimadb.expression.function.ExactNumbers;
 import io.arimadb.expression.plan.Operator;
 import io.arimadb.expression.plan.Operator.Window;
 import io.arimadb.expression.plan.Pipeline;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.SqlType;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BroadcastMessage;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.Scan;
@@ -69,11 +73,10 @@ record FragmentSource(
                 getColumns(),
                 execution.getScope().getTables().getTable(scan.tableName()).storedRowCount(),
                 columnIndexes -> {
-                    ResultReader reader = execution
-                            .startPipeline(this)
-                            .orElseThrow()
-                            .readRows(bindPipeline(createPipeline(columnIndexes), execution));
-                    return Scan.ofBatches(Stream.generate(() -> Optional.ofNullable(reader.readBatch()))
+                    PipelineRun run = execution.startPipeline(this).orElseThrow();
+                    ResultReader reader = run.readRows(bindPipeline(createPipeline(columnIndexes), execution));
+                    return Scan.ofBatches(Stream.generate(
+                                    () -> execution.callFragment(this, () -> Optional.ofNullable(reader.readBatch())))
                             .takeWhile(Optional::isPresent)
                             .map(Optional::get)
                             .onClose(reader::close));
@@ -89,8 +92,20 @@ record FragmentSource(
         return !broadcasts.isEmpty() || operators.stream().anyMatch(Window.class::isInstance);
     }
 
-    boolean fitsInTask() {
-        return createFullPipeline().countVectors() <= Pipeline.MAX_VECTOR_COUNT;
+    /** Returns whether this source fits a task, and calls only functions that all workers of {@code version} have. */
+    boolean canRunOnWorkers(ClusterVersion version) {
+        Pipeline pipeline = createFullPipeline();
+        return pipeline.countVectors() <= Pipeline.MAX_VECTOR_COUNT
+                && (version.isAtLeast(ClusterVersion.THIRD)
+                        || pipeline.operators().stream()
+                                .flatMap(operator -> operator.listExpressions().stream())
+                                .noneMatch(FragmentSource::callsExactNumbers));
+    }
+
+    private static boolean callsExactNumbers(BoundExpression expression) {
+        return (expression instanceof BoundExpression.FunctionCall call
+                        && call.name().equals(ExactNumbers.CALL_NAME))
+                || Expressions.getOperands(expression).stream().anyMatch(FragmentSource::callsExactNumbers);
     }
 
     Pipeline createFullPipeline() {
@@ -100,16 +115,22 @@ record FragmentSource(
     /** Sends the broadcasts and runs the exchanges. Returns empty if a broadcast or a window's partition is too large. */
     Optional<PipelineRun> startRun(Execution execution) {
         Pipeline pipeline = bindPipeline(createFullPipeline(), execution);
-        List<BroadcastMessage> messages = new ArrayList<>();
-        for (Broadcast.Compiled broadcast : broadcasts) {
-            Optional<BroadcastMessage> message = broadcast.createMessage(
-                    requireNonNull(pipeline.broadcastColumns().get(messages.size())), execution);
-            if (message.isEmpty()) {
-                return Optional.empty();
+        MemoryBudget.Reservation reservation = execution.openReservation("the smaller side of a join");
+        try {
+            Optional<PipelineRun> run = Broadcast.createMessages(broadcasts, pipeline, execution, reservation)
+                    .flatMap(messages -> runExchanges(pipeline, messages, execution));
+            if (run.isEmpty()) {
+                reservation.close();
             }
-            messages.add(message.get());
+            return run;
+        } catch (ArimadbException e) {
+            reservation.close();
+            throw e;
         }
+    }
 
+    private Optional<PipelineRun> runExchanges(
+            Pipeline pipeline, List<BroadcastMessage> messages, Execution execution) {
         KeySelection selection = scan.evaluateSelection(execution);
         PipelineRun run = new PipelineRun(
                 execution.getScope().getTables().listBlocks(scan.tableName(), selection.keys()),
@@ -118,7 +139,15 @@ record FragmentSource(
                 execution.getTimeZone(),
                 execution::openReservation);
         execution.addCleanup(run::close);
-        return Optional.of(run).filter(_ -> run.runExchanges(pipeline));
+        boolean canRun = false;
+        try {
+            canRun = run.runExchanges(pipeline);
+            return canRun ? Optional.of(run) : Optional.empty();
+        } finally {
+            if (!canRun) {
+                run.close();
+            }
+        }
     }
 
     /** Returns the pipeline whose results are the columns of the selection's table, if the workers can write that. */
@@ -166,19 +195,41 @@ record FragmentSource(
 
     /** Has the workers append the results to a table, and returns their count. Returns empty, without writing, if they cannot. */
     OptionalLong insertRows(
-            String tableName, ColumnSelection selection, @Nullable UpsertEditor upsert, Execution execution) {
+            String tableName,
+            ColumnSelection selection,
+            @Nullable UpsertEditor upsert,
+            FragmentFallback fallback,
+            Execution execution) {
         // Only the order tells which row of a key is the first.
         if (hasDroppedOrder && upsert != null && upsert.needsDistinctKeys()) {
             return OptionalLong.empty();
         }
         Optional<Pipeline> pipeline = findInsertion(selection).map(found -> bindPipeline(found, execution));
-        Optional<PipelineRun> run = pipeline.flatMap(_ -> execution.startPipeline(this));
+        Optional<PipelineRun> run;
+        try {
+            run = pipeline.flatMap(_ -> execution.startPipeline(this));
+        } catch (ArimadbException e) {
+            if (!fallback.acceptsError(e)) {
+                throw e;
+            }
+            return OptionalLong.empty();
+        }
         if (run.isEmpty()) {
             return OptionalLong.empty();
         }
         Transaction transaction = execution.getScope().getTransaction();
-        return OptionalLong.of(
-                run.get().writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema(), upsert));
+        // In the last fragment, these two errors are about the table's blocks and keys, so the coordinator would meet
+        // them too.
+        return run.get()
+                .writeRows(
+                        pipeline.orElseThrow(),
+                        transaction,
+                        tableName,
+                        selection.schema(),
+                        upsert,
+                        error -> fallback.acceptsError(error)
+                                && error.getCode() != ErrorCode.DISK_FULL
+                                && error.getCode() != ErrorCode.CARDINALITY_VIOLATION);
     }
 
     private Pipeline createPipeline(List<Integer> columnIndexes) {

@@ -10,7 +10,7 @@ import io.arimadb.expression.bound.BoundExpression.Opaque;
 import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.evaluator.RowEvaluator;
 import io.arimadb.expression.plan.JoinKind;
-import io.arimadb.expression.plan.Operator.Filter;
+import io.arimadb.expression.plan.Pipeline;
 import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
@@ -49,14 +49,23 @@ final class FromPlanner {
         }
         if (table.hasType("SUBQUERY")) {
             return WorkerSelect.planSelect(table.getNode("subquery").getNode("node"), compiler)
-                    .flatMap(inner -> inner.findResults().map(results -> {
-                        inner.getRelation().setDroppedOrder(inner.getRelation().hasDroppedOrder() || inner.isOrdered());
-                        return new Input(inner.getRelation(), ColumnBindings.forItem(compiler, table, results));
-                    }));
+                    .flatMap(inner -> inner.findResults()
+                            .filter(FromPlanner::canInline)
+                            .map(results -> {
+                                inner.getRelation()
+                                        .setDroppedOrder(inner.getRelation().hasDroppedOrder() || inner.isOrdered());
+                                return new Input(inner.getRelation(), ColumnBindings.forItem(compiler, table, results));
+                            }));
         }
         return compiler.findTableSource(table)
                 .filter(scan -> compiler.isLarge(scan) && scan.limitTerms().isEmpty())
                 .flatMap(scan -> planScan(table, scan));
+    }
+
+    /** Each use of a subquery's column repeats its expression, so a chain of subqueries can grow exponentially. */
+    private static boolean canInline(List<ColumnBindings.NamedExpression> columns) {
+        return columns.stream()
+                .allMatch(column -> Pipeline.countVectors(List.of(column.expression())) <= Pipeline.MAX_VECTOR_COUNT);
     }
 
     /** Returns the visible columns of {@code scan}, as the input of its first operator. */
@@ -147,7 +156,7 @@ final class FromPlanner {
                                 firstIndex,
                                 keys.smallerKeys),
                         keys.largerKeys);
-        filters.forEach(filter -> larger.relation().addOperator(new Filter(filter)));
+        filters.forEach(larger.relation()::addFilter);
         return Optional.of(new Input(larger.relation(), merged.names()));
     }
 

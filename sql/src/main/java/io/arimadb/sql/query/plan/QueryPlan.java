@@ -28,6 +28,7 @@ public final class QueryPlan {
     private final List<PgType> parameterTypes;
 
     private final SignalUse signalUse;
+    private final FragmentFallback fallback;
     private final ParameterScales parameterScales;
     private final List<TableSource> largeTables;
     private final NameResolver.Bindings bindings;
@@ -51,16 +52,29 @@ public final class QueryPlan {
                 scope,
                 memory,
                 query,
-                Compiler.inferParameterTypes(database, scope, memory, query, declaredTypes),
+                Compiler.inferParameterTypes(database, scope, memory, query, declaredTypes, List.of()),
                 scalesByParameter);
         parameterScales = new ParameterScales(query);
         Analyzer.resolveQuery(query, compiler, /* pushesDown= */ true);
+        fallback = FragmentFallback.forQuery(query);
         select = compiler.compileSelect(query);
         sources = compiler.getSources();
         parameterTypes = compiler.getParameterTypes();
 
         largeTables = listLargeTables(scope);
         bindings = compiler.getNames().getBindings();
+    }
+
+    /** See {@link io.arimadb.sql.query.QueryEngine#inferParameterTypes}. */
+    public static List<PgType> inferParameterTypes(
+            String sql,
+            List<PgType> declaredTypes,
+            List<PgType> targetTypes,
+            Database database,
+            StatementScope scope,
+            PlanningMemory memory) {
+        return Compiler.inferParameterTypes(
+                database, scope, memory, new SqlParser(database, memory).parseQuery(sql), declaredTypes, targetTypes);
     }
 
     public ParameterScales getParameterScales() {
@@ -157,8 +171,9 @@ public final class QueryPlan {
                                     tableName,
                                     new ColumnSelection(schema, schema.listColumnIndexes()),
                                     upsert,
+                                    fallback,
                                     execution)
-                    : source.insertRows(tableName, selection, upsert, execution);
+                    : source.insertRows(tableName, selection, upsert, fallback, execution);
         }
     }
 

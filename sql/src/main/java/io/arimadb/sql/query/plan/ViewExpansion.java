@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -8,8 +9,10 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.rpc.proto.StoredView;
+import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
+import io.arimadb.sql.query.syntax.TypeNames;
 import io.arimadb.sql.query.syntax.ViewLiterals;
 import io.arimadb.sql.query.translate.FromTranslator;
 import java.time.LocalDate;
@@ -18,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Replaces the references to users' views in one statement by their queries. */
@@ -26,6 +31,10 @@ final class ViewExpansion {
     static final String EXPANSION_NUMBER = "query_location_expansion";
 
     private static final int MAX_EXPANSION_COUNT = 100;
+
+    /** A quoted or an unquoted identifier. A number is an oid. */
+    private static final Pattern UNQUALIFIED_NAME =
+            Pattern.compile("\\s*+(?:\"((?:[^\"]|\"\")++)\"|([^\".\\s\\d][^\".\\s]*+))\\s*+");
 
     private final SqlParser parser;
     private final List<StoredView> expandedViews = new ArrayList<>();
@@ -112,6 +121,7 @@ final class ViewExpansion {
         findTimeZone(view)
                 .ifPresent(
                         zone -> ViewLiterals.markLiterals(subquery, zone, LocalDate.ofEpochDay(view.getCreationDay())));
+        subquery.visitPostOrder(ViewExpansion::qualifyRelationName);
         String expansionNumber = Integer.toString(expandedViews.size());
         subquery.findAll(node -> node.hasLocation() || node.hasType("BASE_TABLE") || node.hasClass("FUNCTION"))
                 .forEach(node -> node.setField(EXPANSION_NUMBER, expansionNumber));
@@ -121,6 +131,26 @@ final class ViewExpansion {
         table.replaceWith(
                 subquery.setField(FromTranslator.VISIBLE_COLUMNS, table.getTexts(FromTranslator.VISIBLE_COLUMNS))
                         .setField("column_name_alias", table.getTexts("column_name_alias")));
+    }
+
+    /** Adds the schema to a literal that {@code node} reads as a {@code regclass}, so that neither a temporary table nor the search path changes it. */
+    private static void qualifyRelationName(Node node) {
+        List<Node> operands = node.hasClass("CAST")
+                        && TypeNames.getName(node.getNode("type_expr")).equals("regclass")
+                ? List.of(node.getNode("child"))
+                : PgCatalog.takesRegclass(node.getFunctionName()) ? node.getArguments() : List.of();
+        for (Node operand : operands) {
+            operand.findLiteral("STRING")
+                    .filter(ViewExpansion::isUnqualifiedTableName)
+                    .ifPresent(text -> operand.getNode("literal").setField("text", "public." + text));
+        }
+    }
+
+    private static boolean isUnqualifiedTableName(String text) {
+        Matcher name = UNQUALIFIED_NAME.matcher(text);
+        return name.matches()
+                && PgCatalog.findView("", name.group(1) != null ? name.group(1) : Ascii.toLowerCase(name.group(2)))
+                        .isEmpty();
     }
 
     private static Node getBody(Node subquery) {

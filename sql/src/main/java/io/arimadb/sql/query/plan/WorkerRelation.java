@@ -3,6 +3,7 @@ package io.arimadb.sql.query.plan;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.bound.BoundExpression.Cast;
 import io.arimadb.expression.bound.BoundExpression.InputColumn;
+import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.evaluator.Values;
 import io.arimadb.expression.plan.AggregateCall;
 import io.arimadb.expression.plan.Operator;
@@ -83,6 +84,29 @@ final class WorkerRelation {
             case Window window -> columnCount + window.calls().size();
             default -> columnCount;
         };
+    }
+
+    /**
+     * Adds a filter before the joins whose columns it does not read, so that it guards their keys and conditions. A {@code condition} that
+     * can fail stays after all filters, which may guard it, and precedes only a join whose key can fail too.
+     */
+    void addFilter(BoundExpression condition) {
+        boolean canFail = Expressions.canFailOnRow(condition);
+        int usedColumnCount = Expressions.findInputColumns(condition).length();
+        int insertionIndex = operators.size();
+        for (int index = operators.size() - 1; index >= 0; index--) {
+            Operator operator = operators.get(index);
+            if (operator instanceof Join join
+                    ? usedColumnCount > join.firstColumnIndex()
+                    : canFail || !(operator instanceof Operator.Filter)) {
+                break;
+            }
+            if (operator.listExpressions().stream().anyMatch(Expressions::canFailOnRow)
+                    || (!canFail && operator instanceof Join)) {
+                insertionIndex = index;
+            }
+        }
+        operators.add(insertionIndex, new Operator.Filter(condition));
     }
 
     void addJoin(Broadcast broadcast, List<BoundExpression> keys) {

@@ -11,7 +11,6 @@ import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.bound.BoundExpression.InputColumn;
 import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.plan.Operator.Exchange;
-import io.arimadb.expression.plan.Operator.Filter;
 import io.arimadb.expression.plan.Operator.FirstRows;
 import io.arimadb.expression.plan.Operator.TopRows;
 import io.arimadb.expression.plan.SortKey;
@@ -95,7 +94,7 @@ final class WorkerSelect {
                     var _ = new WorkerSelect(copy, input, compiler).moveFilters();
                     return input.relation().createSource(FromPlanner.listColumns(scan.get()), compiler);
                 })
-                .filter(found -> !found.operators().isEmpty() && found.fitsInTask());
+                .filter(found -> !found.operators().isEmpty() && compiler.canRunOnWorkers(found));
         source.ifPresent(found -> {
             select.setField("where_clause", copy.findNode("where_clause").orElse(null));
             compiler.replaceTable(table, found);
@@ -214,7 +213,7 @@ final class WorkerSelect {
         }
         conditions.stream()
                 .sorted(Comparator.comparing(Expressions::canFailOnRow))
-                .forEach(condition -> relation.addOperator(new Filter(condition)));
+                .forEach(relation::addFilter);
         if (!conditions.isEmpty()) {
             select.setField(
                     "where_clause",

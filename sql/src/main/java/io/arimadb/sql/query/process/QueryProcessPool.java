@@ -81,7 +81,7 @@ public final class QueryProcessPool implements AutoCloseable {
          */
         boolean isDraining;
 
-        /** It was started for one user's retries, and accepts only those. */
+        /** It was started for one user's retries, and accepts only those. Its queries of tables run one at a time. */
         boolean isDedicated;
 
         Member(QueryProcess process) {
@@ -114,9 +114,8 @@ public final class QueryProcessPool implements AutoCloseable {
             return leases.isEmpty() && isUsable();
         }
 
-        boolean canStart(boolean readsTables) {
-            return hasSlot(/* mayUseReserve= */ false)
-                    && (!readsTables || leases.stream().filter(Lease::isActive).count() < MAX_ACTIVE_TABLE_QUERY_COUNT);
+        boolean canStartRetry() {
+            return hasSlot(/* mayUseReserve= */ false) && leases.stream().noneMatch(Lease::isActive);
         }
 
         boolean hasSlot(boolean mayUseReserve) {
@@ -131,6 +130,7 @@ public final class QueryProcessPool implements AutoCloseable {
         private final boolean readsTables;
         private volatile boolean isCanceled;
         private volatile boolean wasShared;
+        private volatile boolean wasConcurrent;
         private volatile boolean isComputing = true;
         private volatile long lastResultNanos;
 
@@ -147,6 +147,11 @@ public final class QueryProcessPool implements AutoCloseable {
         /** Returns whether the process has had another user's statement during this lease. */
         boolean wasShared() {
             return wasShared;
+        }
+
+        /** Returns whether this query of tables has run beside another one in its process. */
+        boolean wasConcurrent() {
+            return wasConcurrent;
         }
 
         boolean isComputing() {
@@ -259,7 +264,7 @@ public final class QueryProcessPool implements AutoCloseable {
                     .filter(member -> member.isDedicated && member.isHealthy() && member.hasLease(user, readsTables))
                     .findFirst()
                     .or(this::tryStartDedicatedProcess);
-            if (own.isPresent() && own.get().canStart(readsTables)) {
+            if (own.isPresent() && own.get().canStartRetry()) {
                 return waitUntilReady(addLease(own.get(), user, readsTables));
             }
             if (members.stream()
@@ -304,6 +309,10 @@ public final class QueryProcessPool implements AutoCloseable {
         member.leases.add(added);
         if (member.leases.stream().anyMatch(lease -> !lease.user.equals(user))) {
             member.leases.forEach(lease -> lease.wasShared = true);
+        }
+        List<Lease> active = member.leases.stream().filter(Lease::isActive).toList();
+        if (active.size() > 1) {
+            active.forEach(lease -> lease.wasConcurrent = true);
         }
         return added;
     }

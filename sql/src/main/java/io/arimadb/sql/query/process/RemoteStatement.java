@@ -91,9 +91,11 @@ final class RemoteStatement implements AutoCloseable {
         return lease.getProcess().isAlive();
     }
 
-    /** Returns whether another user's statement may have made the last call fail, and a new execution would be harmless. */
-    boolean canRetry() {
-        return hasProcessFailure && lease.wasShared() && !hasSideEffect;
+    /** Returns whether another statement may have made the last call fail with {@code error}, and a new execution would be harmless. */
+    boolean canRetry(ArimadbException error) {
+        return hasProcessFailure
+                && !hasSideEffect
+                && (lease.wasShared() || (lease.wasConcurrent() && error.getCode() == ErrorCode.OUT_OF_MEMORY));
     }
 
     boolean hasSideEffect() {
@@ -185,7 +187,8 @@ final class RemoteStatement implements AutoCloseable {
 
     private Message addScan(Scan scan) {
         Iterator<RowBatch> batches = scan.findBatches().orElse(null);
-        scans.add(new OpenScan(scan, batches == null ? () -> readRows(scan.getRows()) : () -> readBatch(batches)));
+        scans.add(new OpenScan(
+                scan, batches == null ? () -> readRows(scan.getRows()) : new BatchPager(batches)::readPage));
         return Message.of(MessageType.RESULT, scans.size() - 1, batches != null);
     }
 
@@ -195,9 +198,32 @@ final class RemoteStatement implements AutoCloseable {
                 : Message.of(MessageType.RESULT);
     }
 
-    private static Message readBatch(Iterator<RowBatch> batches) {
-        return batches.hasNext()
-                ? Message.of(MessageType.RESULT, (Object) RowBatchCodec.encode(batches.next()))
-                : Message.of(MessageType.RESULT);
+    /** Divides batches into pages, since the process's heap counts towards its resident limit, and a batch can have a million rows. */
+    private static final class BatchPager {
+        private static final long TARGET_PAGE_BYTES = 1 << 20;
+
+        private final Iterator<RowBatch> batches;
+        private RowBatch batch = new RowBatch(List.of(), 0);
+        private int nextRow;
+
+        BatchPager(Iterator<RowBatch> batches) {
+            this.batches = batches;
+        }
+
+        Message readPage() {
+            if (nextRow == batch.getRowCount()) {
+                if (!batches.hasNext()) {
+                    return Message.of(MessageType.RESULT);
+                }
+                batch = batches.next();
+                nextRow = 0;
+            }
+            int pageRowCount = (int) Math.min(
+                    batch.getRowCount() - nextRow,
+                    1 + TARGET_PAGE_BYTES * batch.getRowCount() / (batch.getByteSize() + 1));
+            byte[] page = RowBatchCodec.encode(batch, nextRow, pageRowCount);
+            nextRow += pageRowCount;
+            return Message.of(MessageType.RESULT, (Object) page);
+        }
     }
 }

@@ -17,7 +17,7 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement that is executed again if another user's statement may have made it fail, or in its guarded form after a data
+ * A statement that is executed again if another statement may have made it fail, or in its guarded form after a data
  * error. Its sources keep their snapshot and repeat no side effect. A cursor continues only if the new execution starts with
  * the rows that were already returned, so its result is always that of one execution. See
  * journal/bugs/sql/shared-query-process-memory.md and journal/bugs/sql/guarded-errors.md.
@@ -120,7 +120,7 @@ final class RetryingStatement implements RowCursor {
                     guardedRequest = null;
                     dataError = e;
                     isSuspect = false;
-                } else if (!current.canRetry() || retryCount >= MAX_RETRY_COUNT) {
+                } else if (!current.canRetry(e) || retryCount >= MAX_RETRY_COUNT) {
                     lastFailure = dataError != null && isPlanError(e) ? dataError : e;
                     throw lastFailure;
                 }

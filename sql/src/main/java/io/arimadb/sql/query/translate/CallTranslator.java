@@ -206,7 +206,12 @@ final class CallTranslator {
         Optional<PgType> castType = PgType.findByName(name.equals(TokenRewriter.DATE_FUNCTION) ? "date" : name)
                 .filter(_ -> arguments.size() == 1);
         return castType.map(type -> CastTranslator.castWithModifiers(arguments.getFirst(), type, List.of()))
-                .orElseGet(() -> Call.callFunction(name, arguments));
+                .or(() -> StoredNumerics.findArithmetic(name, arguments))
+                .orElseGet(() -> Call.callFunction(
+                        name,
+                        ARRAY_SET_OPERATORS.contains(name) || name.equals("array_position")
+                                ? StoredNumerics.convertToEqualityKeys(arguments)
+                                : arguments));
     }
 
     private static Expr createNow() {

@@ -29,6 +29,12 @@ final class CastTranslator {
         }
         List<Integer> modifiers =
                 TypeNames.getModifiers(typeExpression.getNodes("children").getFirst());
+        if (type.getElementType() == PgType.NUMERIC
+                && operand.type().isArray()
+                && operand.type().getElementType().isInteger()) {
+            // An array of numerics without a scale would hold the integers as doubles.
+            return mapElements(operand, element -> castWithModifiers(element, PgType.NUMERIC, modifiers));
+        }
         Expr array =
                 operand.getPgType() == type ? TimeTexts.removeSortKey(operand) : castValue(operand, SqlType.of(type));
         return modifiers.isEmpty()

@@ -73,7 +73,10 @@ final class Coercions {
     }
 
     static List<Expr> unifyValues(List<Expr> values, String construct) {
-        return castAll(values, getCommonType(values, construct));
+        SqlType type = getCommonType(values, construct);
+        return values.stream()
+                .map(value -> StoredNumerics.castToCommonType(value, type, values))
+                .toList();
     }
 
     static List<Expr> castAll(List<Expr> values, SqlType type) {

@@ -128,7 +128,8 @@ public final class ColumnBindings {
             columns.add(new Query.Column(
                     name,
                     Coercions.unifyValues(keys, "JOIN")
-                            .get(join.getText("join_type").equals("RIGHT") ? 1 : 0)));
+                            .get(StoredNumerics.findMergedKeyIndex(
+                                    keys.getFirst(), keys.getLast(), join.getText("join_type")))));
         }
         combined.columns().stream()
                 .filter(column -> !keyNames.contains(column.name()))

@@ -319,8 +319,8 @@ public final class FromTranslator {
                             Expr.of(
                                     "coalesce(" + Expr.joinSql(keys, ", ") + ")",
                                     keys.getFirst().type());
-                        case "RIGHT" -> keys.getLast();
-                        default -> keys.getFirst();
+
+                        default -> keys.get(StoredNumerics.findMergedKeyIndex(leftKey, rightKey, joinType));
                     }));
         }
         names.columns().stream()

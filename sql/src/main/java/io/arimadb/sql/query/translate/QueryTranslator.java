@@ -6,6 +6,7 @@ import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
@@ -36,6 +37,17 @@ public final class QueryTranslator {
                 ? query.convertColumns((column, _) -> CastTranslator.castForDisplay(TimeTexts.removeSortKey(column)))
                 : query;
         return new Translation(displayed.sql(), describeResult(query));
+    }
+
+    /** Returns the SQL of {@code statement} in which a result column that is an untyped parameter has its element of {@code targetTypes}. */
+    public static String translateAssignments(Node statement, List<PgType> targetTypes, Environment environment) {
+        return translateQuery(statement, Scope.createRoot(environment))
+                .convertColumns((column, index) -> column.tree() instanceof BoundExpression.Parameter
+                                && column.isUntyped()
+                                && index < targetTypes.size()
+                        ? CastTranslator.castValue(column, SqlType.of(targetTypes.get(index)))
+                        : column)
+                .sql();
     }
 
     private static List<ResultColumn> describeResult(Query query) {
@@ -117,9 +129,14 @@ public final class QueryTranslator {
 
     private static Query translateSetOperation(Node node, Scope scope) {
         String operation = node.getText("setop_type");
-        List<Query> branches = node.getNodes("children").stream()
+        List<Query> operands = node.getNodes("children").stream()
                 .map(child -> translateQuery(child, scope))
                 .toList();
+        List<Query> branches = operation.equals("UNION")
+                ? operands
+                : operands.stream()
+                        .map(branch -> removeUnmatchableRows(branch, operands.getFirst()))
+                        .toList();
         List<SqlType> types = findCommonTypes(branches, operation).stream()
                 .map(type -> scope.depth() == 1 ? type.getDisplayType() : type)
                 .toList();
@@ -130,11 +147,40 @@ public final class QueryTranslator {
                         Expr.of(Integer.toString(index + 1), types.get(index))))
                 .toList();
         String sql = branches.stream()
-                .map(branch -> "(" + branch.castColumns(types).sql() + ")")
+                .map(branch -> branch.convertColumns((column, index) ->
+                        StoredNumerics.castToCommonType(column, types.get(index), listValues(branches, index))))
+                .map(branch -> "(" + branch.sql() + ")")
                 .collect(joining(" " + operation + (node.isTrue("setop_all") ? " ALL " : " ")));
         return new Query(
                 sql + SelectTranslator.translateOrderAndLimit(node, columns, scope, /* allowsExpressions= */ false),
                 columns);
+    }
+
+    /**
+     * No type holds all stored numerics and all long integers. INTERSECT and EXCEPT return rows of {@code first}, so such a column of
+     * {@code branch} is converted to its type, without the rows that have no value in it.
+     */
+    private static Query removeUnmatchableRows(Query branch, Query first) {
+        List<String> conditions = new ArrayList<>();
+        Query converted = branch.convertColumns((column, index) -> {
+            if (index >= first.columns().size()
+                    || !StoredNumerics.isMixedWithInteger(
+                            first.columns().get(index).value(),
+                            branch.columns().get(index).value())) {
+                return column;
+            }
+            Expr value = StoredNumerics.convertIfRepresentable(column);
+            conditions.add("(%s IS NULL OR %s IS NOT NULL)".formatted(column.sql(), value.sql()));
+            return value;
+        });
+        return conditions.isEmpty()
+                ? branch
+                : new Query(converted.sql() + " WHERE " + String.join(" AND ", conditions), converted.columns());
+    }
+
+    private static List<Expr> listValues(List<Query> branches, int columnIndex) {
+        return Lists.transform(
+                branches, branch -> branch.columns().get(columnIndex).value());
     }
 
     private static List<SqlType> findCommonTypes(List<Query> branches, String operation) {
@@ -143,10 +189,7 @@ public final class QueryTranslator {
                 branches.stream().allMatch(branch -> branch.columns().size() == columnCount),
                 "each %s query must have the same number of columns".formatted(operation));
         return IntStream.range(0, columnCount)
-                .mapToObj(index -> Coercions.getCommonType(
-                        Lists.transform(
-                                branches, branch -> branch.columns().get(index).value()),
-                        operation))
+                .mapToObj(index -> Coercions.getCommonType(listValues(branches, index), operation))
                 .toList();
     }
 

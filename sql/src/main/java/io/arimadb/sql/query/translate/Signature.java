@@ -53,6 +53,8 @@ record Signature(String name, List<String> parameters, String result, String tem
                         case "any" -> argument;
                         case "output" -> CastTranslator.formatValue(argument);
                         case "output[]" -> CastTranslator.mapElements(argument, CastTranslator::formatValue);
+                        case "E", "E[]" ->
+                            StoredNumerics.castToCommonType(argument, resolveType(parameter, elementType), arguments);
                         default -> CastTranslator.castValue(argument, resolveType(parameter, elementType));
                     });
         }

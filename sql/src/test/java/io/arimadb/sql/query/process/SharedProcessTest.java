@@ -78,6 +78,24 @@ class SharedProcessTest {
     }
 
     @Test
+    void queryOfTablesIsRepeatedAloneAfterAnotherOfItsUserExhaustsTheProcess() {
+        AtomicInteger scanCount = new AtomicInteger();
+        scanListener = () -> {
+            if (scanCount.incrementAndGet() == 1) {
+                assertThatThrownBy(() -> readValues(
+                                executeQuery(
+                                        "bob", "SELECT sum(len(range(n, n + 999998))) FROM range(50000) t(n)", true),
+                                1))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+            }
+        };
+
+        assertThat(readValues(executeQuery("bob", "SELECT n + 1 FROM arimadb_scan('source')", true), 2))
+                .containsExactly(8L);
+        assertThat(scanCount).hasValue(2);
+    }
+
+    @Test
     void sortDoesNotFailForTheMemoryOfOtherUsersCursors() {
         String sql = "SELECT n, n + 1, n + 2, n + 3 FROM range(8000000) t(n) ORDER BY -n";
 
@@ -126,12 +144,16 @@ class SharedProcessTest {
     }
 
     private RowCursor executeQuery(String userName, String sql) {
+        return executeQuery(userName, sql, /* readsTables= */ false);
+    }
+
+    private RowCursor executeQuery(String userName, String sql, boolean readsTables) {
         QueryContext context = Reflection.newProxy(QueryContext.class, (_, _, _) -> new UserIdentity(userName, 1));
         ScanSource source = new ScanSource(List.of(new ResultColumn("n", PgType.INT8)), 1, _ -> {
             scanListener.run();
             return Scan.ofRows(Stream.<List<@Nullable Object>>of(List.of(7L)));
         });
-        return new RemoteDatabase(pool, new MemoryBudget(1 << 30), context, false)
+        return new RemoteDatabase(pool, new MemoryBudget(1 << 30), context, readsTables)
                 .executeQuery(sql, _ -> null, _ -> source, ZoneOffset.UTC);
     }
 
