@@ -45,29 +45,35 @@ final class CandidateTimeCheck {
     /** The error for the first row in which a candidate differs. */
     private final Map<Candidate, InvalidInputException> differences = new IdentityHashMap<>();
 
-    private CandidateTimeCheck(SourceFile firstFile, List<ColumnType> types, int timeColumn) {
+    private final List<Runnable> columnChecks;
+
+    /** {@code types} are the inferred types of the columns of {@code firstFile}. */
+    CandidateTimeCheck(SourceFile firstFile, List<ColumnType> types, int timeColumn) {
         this.firstFile = firstFile;
         this.types = types;
         this.timeColumn = timeColumn;
         sample = firstFile.sample().stream()
                 .filter(row -> !row.getCell(timeColumn).isEmpty())
                 .toList();
+        columnChecks = IntStream.range(0, types.size())
+                .filter(column -> column != timeColumn && types.get(column).isTemporal() && !sample.isEmpty())
+                .filter(column -> DateFormats.findPeriod(
+                                firstFile.sample().getFirst().getCell(column))
+                        .isZero())
+                .mapToObj(this::addColumn)
+                .toList();
     }
 
-    /** {@code types} are the inferred types of the first file's columns. Reads all files once if there is another candidate. */
-    static void checkTimeColumn(List<SourceFile> files, List<ColumnType> types, int timeColumn) {
-        CandidateTimeCheck check = new CandidateTimeCheck(files.getFirst(), types, timeColumn);
-        List<Runnable> columnChecks = IntStream.range(0, types.size())
-                .filter(column -> column != timeColumn && types.get(column).isTemporal() && !check.sample.isEmpty())
-                .filter(column -> DateFormats.findPeriod(
-                                check.firstFile.sample().getFirst().getCell(column))
-                        .isZero())
-                .mapToObj(check::addColumn)
-                .toList();
-        if (!check.candidates.isEmpty()) {
-            files.forEach(check::compareRows);
-            columnChecks.forEach(Runnable::run);
+    /** Compares the candidates in all rows of {@code file}, which it reads only if there is one. */
+    void addFile(SourceFile file) {
+        if (!candidates.isEmpty()) {
+            compareRows(file);
         }
+    }
+
+    /** Call it after the last file. */
+    void checkTimeColumn() {
+        columnChecks.forEach(Runnable::run);
     }
 
     /** Adds the candidates that read {@code column}, and returns their check, which is to run after the last row. */

@@ -169,6 +169,13 @@ final class CellConverter {
         if (row.hasDefect(source, Row.Defect.MISSING_RESULT)) {
             throw file.createCellError(row, source, CellAdvice.MISSING_RESULT);
         }
+        if (row.hasDefect(source, Row.Defect.INVALID_BYTES)) {
+            throw file.createCellError(
+                    row,
+                    file.columnNames().get(source),
+                    cell.replace("\0", ""),
+                    "the bytes are not UTF-8 text; write the column as a string, or create the table without it");
+        }
         if (refusesPadding(field) && storesCharacters(field) && row.hasPadding(source)) {
             throw file.createCellError(
                     row,

@@ -86,6 +86,11 @@ final class CellForms {
         return columns.get(column).values();
     }
 
+    /** {@link #getCells} fails afterwards. */
+    void releaseCells() {
+        columns.clear();
+    }
+
     private CellForms scanPart(FilePart part, Set<Integer> unusedColumns) {
         Optional<CellTable> table = layout.readCells(part, unusedColumns);
         if (table.isEmpty()) {

@@ -41,6 +41,9 @@ final class ColumnMapping {
                     && sources.get(tableIndex) == ABSENT
                     && ColumnNames.findIndex(file.columnNames(), tableNames.get(tableIndex)) == index) {
                 sources.set(tableIndex, index);
+            } else if (!sources.contains(index) && file.layout().isPartitionColumn(index)) {
+                file.noticeConsumer()
+                        .accept("ignoring the partition column \"%s\", which the table does not have".formatted(name));
             } else if (!sources.contains(index)) {
                 ignoredNames.add(name);
             }

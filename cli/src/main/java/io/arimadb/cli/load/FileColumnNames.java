@@ -19,14 +19,20 @@ final class FileColumnNames {
      * Returns the names.
      *
      * @param givenNames replace the header's names, unless empty
-     * @param defaultNames name the columns of a file without a header, if their number fits
+     * @param defaultNames the first of these lists whose size fits names the columns of a file without a header
      */
     static List<String> chooseNames(
-            InputFile input, List<String> givenNames, List<String> defaultNames, Consumer<String> noticeConsumer) {
+            InputFile input,
+            List<String> givenNames,
+            List<List<String>> defaultNames,
+            Consumer<String> noticeConsumer) {
         List<String> names = givenNames.isEmpty() ? input.getHeader() : givenNames;
         if (names.isEmpty() && !input.getSample().isEmpty()) {
             int width = input.getSample().getFirst().cells().size();
-            names = defaultNames.size() == width ? defaultNames : Collections.nCopies(width, "");
+            names = defaultNames.stream()
+                    .filter(list -> list.size() == width)
+                    .findFirst()
+                    .orElse(Collections.nCopies(width, ""));
         }
         List<String> validNames = new ArrayList<>();
         for (String name : names) {

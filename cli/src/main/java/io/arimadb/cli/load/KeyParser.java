@@ -4,6 +4,7 @@ import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Range;
+import com.google.common.primitives.Longs;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.TimeParser.ParsedTime;
 import io.arimadb.cli.load.file.CellTable;
@@ -22,6 +23,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -50,6 +53,9 @@ final class KeyParser {
     private final TimeParser parser;
     private final DateFormat timeOfDayFormat;
     private final boolean hasCompactClockTimes;
+    /** Null unless the file declares its times of day as durations. */
+    private final @Nullable ChronoUnit durationUnit;
+
     private final boolean hasHourRanges;
     private final boolean hasPeriods;
 
@@ -76,6 +82,9 @@ final class KeyParser {
                 null,
                 false);
         hasCompactClockTimes = DateFormats.areCompactClockTimes(timesOfDay);
+        durationUnit = options.timeOfDayColumn == null
+                ? null
+                : file.findDurationUnit(secondColumn).orElse(null);
     }
 
     TimeParser getTimeParser() {
@@ -117,6 +126,10 @@ final class KeyParser {
                     partParser.resolveTime(
                             row, new ParsedTime(times.getLongs()[index] * microsPerUnit, areInstants, false)));
         }
+    }
+
+    String getDateText(Row row) {
+        return row.getCell(timeColumn);
     }
 
     /** Returns the date of a row that has a period or a time of day. */
@@ -212,8 +225,18 @@ final class KeyParser {
         return parser.parseText(date + " " + clockTime, timeOfDayFormat);
     }
 
-    /** Inserts the colons that 1330 and 13 - 14 lack. */
+    /** Inserts the colons that 1330 and 13 - 14 lack, and formats a duration of up to a day. */
     private String expandTimeOfDay(String cell) {
+        if (durationUnit != null) {
+            Long count = Longs.tryParse(cell);
+            long countPerDay = Duration.ofDays(1).dividedBy(durationUnit.getDuration());
+            if (count == null || count < 0 || count > countPerDay) {
+                return cell;
+            }
+            return count == countPerDay
+                    ? "24:00"
+                    : LocalTime.MIDNIGHT.plus(count, durationUnit).toString();
+        }
         if (hasCompactClockTimes && COMPACT_CLOCK_TIME.matcher(cell).matches()) {
             return new StringBuilder(Strings.padStart(cell, 4, '0'))
                     .insert(2, ':')

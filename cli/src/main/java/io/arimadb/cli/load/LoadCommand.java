@@ -66,13 +66,9 @@ public final class LoadCommand implements Callable<Integer> {
             table = client.resolveTableName(table);
             Optional<TableSchema> existingSchema = TableLoader.findSchema(client, table);
             options.resolveLookup(existingSchema.orElse(null));
-            List<SourceFile> files = openFiles(existingSchema.orElse(null));
-            TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(
-                    files, Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
-            List<Integer> seriesColumns = replaceOptions.findSeriesColumns(table, schema);
-            List<RowEncoder> encoders = files.parallelStream()
-                    .map(file -> new RowEncoder(file, schema, seriesColumns))
-                    .toList();
+            LoadPlan plan = createPlan(existingSchema.orElse(null));
+            TableSchema schema = plan.schema();
+            List<RowEncoder> encoders = plan.encoders();
 
             TableLoader loader = new TableLoader(client, table, schema);
             client.connection().setAutoCommit(false);
@@ -189,8 +185,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    /** Returns the files that have data rows; at least one. */
-    private List<SourceFile> openFiles(@Nullable TableSchema existingSchema) {
+    private LoadPlan createPlan(@Nullable TableSchema existingSchema) {
         // Files are encoded twice with --replace-range, but each notice is printed once.
         Set<String> notices = ConcurrentHashMap.newKeySet();
         Consumer<String> noticeConsumer = notice -> {
@@ -198,22 +193,14 @@ public final class LoadCommand implements Callable<Integer> {
                 System.err.println(notice);
             }
         };
-        List<SourceFile> files = paths.parallelStream()
-                .map(path -> SourceFile.open(
-                        path, options, columnNames, replaceOptions.seriesColumns, existingSchema, noticeConsumer))
-                .toList();
-        List<SourceFile> filesWithRows = new ArrayList<>();
-        for (SourceFile file : files) {
-            if (file.sample().isEmpty()) {
-                System.err.println(file.input().getPath() + " has no data rows"
-                        + (options.filters.isEmpty() ? "" : " that match --where " + options.filters));
-            } else {
-                filesWithRows.add(file);
-            }
-        }
-        if (filesWithRows.isEmpty()) {
-            throw new InvalidInputException("found no data rows to load");
-        }
-        return filesWithRows;
+        return LoadPlan.create(
+                paths,
+                path -> SourceFile.open(
+                        path, options, columnNames, replaceOptions.seriesColumns, existingSchema, noticeConsumer),
+                file -> existingSchema != null
+                        ? new SchemaInference.Result(existingSchema, null)
+                        : SchemaInference.inferSchema(
+                                file, Lists.transform(replaceOptions.seriesColumns, file::getColumnIndex)),
+                schema -> replaceOptions.findSeriesColumns(table, schema));
     }
 }

@@ -77,10 +77,7 @@ final class ParallelEncoder {
                 FileAssembler assembler = result.assembler;
                 SourceFile file = assembler.getEncoder().getFile();
                 if (result.part == null) {
-                    for (RowBuffer rows : assembler.finishFile()) {
-                        checkedSink.accept(file.input(), rows);
-                    }
-
+                    assembler.finishFile(checkedSink);
                     samplesByColumns
                             .computeIfAbsent(file.columnNames(), _ -> new KeySample())
                             .addAll(assembler.getKeySample());

@@ -1,12 +1,14 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Streams;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.DeferredRows.Entry;
+import io.arimadb.cli.load.file.Row;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -14,11 +16,13 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /**
  * Assigns instants to the periods of days with a clock change. Markets number them in two ways. By elapsed time, a day
@@ -33,33 +37,48 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
     /** The rows of one series on one date, in file order. */
     private record SeriesDay(LocalDate date, List<DeferredRow> rows) {}
 
-    /** Emits {@code deferredRows}. A day that does not show its numbering follows the others. */
-    void resolvePeriods(DeferredRows deferredRows) {
-        List<SeriesDay> days = new ArrayList<>();
-        for (List<Entry> entries : deferredRows.getSeries()) {
-            entries.stream()
-                    .flatMap(entry -> Stream.ofNullable(entry.row()))
-                    .collect(groupingBy(row -> parser.parseDate(row.row()), LinkedHashMap::new, toList()))
-                    .forEach((date, rows) -> days.add(new SeriesDay(date, rows)));
-        }
-        Set<Numbering> shownNumberings = days.stream()
+    /** Emits the deferred rows of each of {@code series}. A day that does not show its numbering follows the others. */
+    void resolvePeriods(Iterable<List<Entry>> series) {
+        Iterable<SeriesDay> days = FluentIterable.from(series).transformAndConcat(this::groupByDate);
+        Supplier<Set<Numbering>> shownNumberings = Suppliers.memoize(() -> Streams.stream(days)
                 .flatMap(day -> findNumbering(day.date, day.rows).stream())
-                .collect(toSet());
+                .collect(toSet()));
         for (SeriesDay day : days) {
             Numbering numbering = findNumbering(day.date, day.rows)
                     .or(() -> Optional.ofNullable(file.options().periodNumbering))
-                    .or(() -> shownNumberings.stream().findFirst().filter(_ -> shownNumberings.size() == 1))
+                    .or(() -> shownNumberings.get().stream()
+                            .findFirst()
+                            .filter(_ -> shownNumberings.get().size() == 1))
                     .orElseGet(() -> checkPrecedeChange(day.date, day.rows));
             if (numbering == Numbering.CLOCK) {
+                Set<LocalDateTime> times =
+                        day.rows.stream().map(DeferredRow::localTime).collect(toSet());
                 resolver.resolveLocalTimes(day.rows.stream()
                         .map(row -> Entry.of(
-                                getClockPeriod(day.date, row, day.rows),
+                                getClockPeriod(day.date, row, times),
                                 parser.getTimeParser().getZone()))
                         .toList());
             } else {
-                day.rows.forEach(row -> emitElapsedPeriod(day.date, row));
+                KeyParser.Day localDay = parser.createDay(day.date);
+                day.rows.forEach(row -> emitElapsedPeriod(localDay, row));
             }
         }
+    }
+
+    private List<SeriesDay> groupByDate(List<Entry> entries) {
+        Map<String, LocalDate> datesByText = new HashMap<>();
+        Map<LocalDate, SeriesDay> days = new LinkedHashMap<>();
+        for (Entry entry : entries) {
+            DeferredRow deferredRow = entry.row();
+            if (deferredRow != null) {
+                Row row = deferredRow.row();
+                LocalDate date = datesByText.computeIfAbsent(parser.getDateText(row), _ -> parser.parseDate(row));
+                days.computeIfAbsent(date, _ -> new SeriesDay(date, new ArrayList<>()))
+                        .rows
+                        .add(deferredRow);
+            }
+        }
+        return List.copyOf(days.values());
     }
 
     /** Returns either numbering, since they agree until the clocks change, or throws if a row is later. */
@@ -87,11 +106,11 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
                 .orElseThrow();
         long repeatCount = rows.size()
                 - rows.stream().map(DeferredRow::localTime).distinct().count();
-        long readingCount = rows.stream()
+        Set<LocalDateTime> readingTimes = rows.stream()
                 .filter(DeferredRow::hasReading)
                 .map(DeferredRow::localTime)
-                .distinct()
-                .count();
+                .collect(toSet());
+        long readingCount = readingTimes.size();
         boolean isClock = periodCount > clockPeriodCount
                 ? lastNumber <= clockPeriodCount && repeatCount > 0 && repeatCount <= periodCount - clockPeriodCount
                 : readingCount <= periodCount
@@ -108,23 +127,21 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
         }
         // By the clock, a day in spring lacks either the skipped hour or the one before it.
         boolean fillsSkippedTime = rows.stream()
-                .anyMatch(row -> findEarlierTime(row)
-                        .filter(time -> hasReadingAt(rows, time))
-                        .isPresent());
+                .anyMatch(row ->
+                        findEarlierTime(row).filter(readingTimes::contains).isPresent());
         return readingCount >= periodCount || lastNumber > clockPeriodCount || fillsSkippedTime
                 ? Optional.of(Numbering.ELAPSED)
                 : Optional.empty();
     }
 
     /** Some markets number the hour before clocks go forward by its end on the new clock: 1, 3, 4 instead of 1, 2, 4. */
-    private DeferredRow getClockPeriod(LocalDate date, DeferredRow row, List<DeferredRow> dayRows) {
+    private DeferredRow getClockPeriod(LocalDate date, DeferredRow row, Set<LocalDateTime> dayTimes) {
         if (!row.localTime().toLocalDate().equals(date)) {
             throw resolver.createError(row, "the period is not within " + date);
         }
         return findEarlierTime(row)
-                .filter(time ->
-                        dayRows.stream().noneMatch(other -> other.localTime().equals(time)))
-                .map(time -> new DeferredRow(row.row(), time, row.isRepeat(), true))
+                .filter(time -> !dayTimes.contains(time))
+                .map(time -> new DeferredRow(row.rowReader(), time, row.isRepeat(), true))
                 .orElse(row);
     }
 
@@ -135,14 +152,10 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
                 .map(transition -> row.localTime().minus(transition.getDuration()));
     }
 
-    private static boolean hasReadingAt(List<DeferredRow> rows, LocalDateTime time) {
-        return rows.stream().anyMatch(row -> row.hasReading() && row.localTime().equals(time));
-    }
-
-    private void emitElapsedPeriod(LocalDate date, DeferredRow row) {
+    private void emitElapsedPeriod(KeyParser.Day day, DeferredRow row) {
         Instant start;
         try {
-            start = parser.getPeriodStart(parser.createDay(date), getPeriodIndex(date, row));
+            start = parser.getPeriodStart(day, getPeriodIndex(day.date(), row));
         } catch (InvalidInputException e) {
             throw resolver.createError(row, e.getMessage());
         }

@@ -76,8 +76,14 @@ final class Replacement {
         }
         if (options.isUpsert(schema)) {
             String conflictClause = formatConflictClause();
-            TableLoader.Totals totals = stagedRows.copyRows(encoders, (_, _) -> {});
-            stagedRows.moveRows(conflictClause);
+            List<Integer> requiredColumns = findAbsentNotNullColumns();
+            TableLoader.Totals totals = stagedRows.copyRows(encoders, this::addExtent);
+            if (requiredColumns.isEmpty() || totals.rowCount() == 0) {
+                stagedRows.moveRows(conflictClause);
+            } else {
+                stagedRows.moveRows(
+                        requiredColumns, schema.hasTimeColumn() ? formatCandidates() : "true", conflictClause);
+            }
             return totals;
         }
         // The commit then fails instead of deleting rows that were written after the checks.
@@ -88,6 +94,20 @@ final class Replacement {
         }
         stagedRows.moveRows("");
         return totals;
+    }
+
+    /** NOT NULL is checked before the conflict, so the proposed rows need the stored values of these columns. */
+    private List<Integer> findAbsentNotNullColumns() throws SQLException {
+        if (options.replacesTimes || absentColumns.isEmpty()) {
+            return List.of();
+        }
+        List<String> names = loader.listNotNullColumns();
+        return selectColumns(column -> absentColumns.contains(column) && names.contains(getColumnName(column)));
+    }
+
+    /** Returns a condition that every stored row of the files' series and times satisfies, and that prunes blocks. */
+    private String formatCandidates() throws SQLException {
+        return formatSpan() + (schema.hasSeriesColumn() ? " AND " + stagedRows.formatSeriesList() : "");
     }
 
     /** --replace keeps the stored values of the columns that the files lack. */
@@ -106,7 +126,7 @@ final class Replacement {
 
     /** Returns the condition on the rows to delete, or throws if deleting them could lose data. */
     private String findReplacedRows() throws SQLException {
-        String candidates = formatSpan() + (schema.hasSeriesColumn() ? " AND " + stagedRows.formatSeriesList() : "");
+        String candidates = formatCandidates();
         String replaced = candidates + " AND "
                 + (options.replacesRange ? stagedRows.formatIsWithinFile() : stagedRows.formatIsAtFileTime());
         checkIdentifiers(replaced);

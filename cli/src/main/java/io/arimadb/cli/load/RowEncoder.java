@@ -301,18 +301,23 @@ final class RowEncoder {
             public void acceptKey(Row row, long key) {
                 rowEncoder.accept(row, key);
                 if (recordsNeighbors) {
-                    part.deferredRows.addRow(getSeries(row), key, null);
+                    part.deferredRows.addKey(getSeries(row), key);
                 }
             }
 
             @Override
             public void deferRow(Row rowView, LocalDateTime localTime, boolean isRepeat) {
                 Row row = rowView.copyCells();
-                DeferredRows.Entry entry = DeferredRows.Entry.of(
-                        new DeferredRow(row, localTime, isRepeat, hasReading(row)),
-                        requireNonNull(keyParser).getTimeParser().getZone());
-                part.deferredRows.addRow(getSeries(row), entry.key(), entry.row());
-                part.keyOrder.addToWindow(row, entry.key());
+                DeferredRow deferredRow = new DeferredRow(() -> row, localTime, isRepeat, hasReading(row));
+                part.deferredRows.addRow(getSeries(row), deferredRow);
+                part.keyOrder.addToWindow(
+                        row,
+                        DeferredRows.Entry.of(
+                                        deferredRow,
+                                        requireNonNull(keyParser)
+                                                .getTimeParser()
+                                                .getZone())
+                                .key());
             }
         };
     }

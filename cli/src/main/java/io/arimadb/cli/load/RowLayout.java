@@ -8,6 +8,7 @@ import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.CellTable;
 import io.arimadb.cli.load.file.FilePart;
+import io.arimadb.cli.load.file.PartitionColumns;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.PeriodColumns;
@@ -23,9 +24,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the rows of a file into rows to load: applies --where, --date-columns and --unpivot. Thread-safe. */
+/** Turns the rows of a file into rows to load: appends the partition columns, and applies --where, --date-columns and --unpivot. Thread-safe. */
 final class RowLayout {
     static final List<String> DATE_PART_NAMES = List.of("year", "month", "day", "hour", "minute");
     static final String PERIOD_COLUMN = "period";
@@ -34,6 +36,10 @@ final class RowLayout {
     private final Path path;
     private final LoadOptions options;
     private final List<String> fileColumnNames;
+    private final PartitionColumns partitionColumns;
+    /** The file's columns, and then the partition columns. */
+    private final List<String> sourceNames;
+
     private final Set<String> headerLabels = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<Integer, Set<String>> filters = new HashMap<>();
     private final List<Integer> dateColumns;
@@ -48,11 +54,17 @@ final class RowLayout {
             Path path,
             List<String> fileColumnNames,
             boolean areNamed,
+            PartitionColumns partitionColumns,
             List<String> dateColumnNames,
             LoadOptions options) {
         this.path = path;
         this.options = options;
         this.fileColumnNames = fileColumnNames;
+        this.partitionColumns = partitionColumns;
+        sourceNames = Stream.concat(
+                        fileColumnNames.stream(),
+                        partitionColumns.names().stream().map(FileColumnNames::truncateName))
+                .toList();
         fileColumnNames.stream()
                 .filter(name -> !DecimalSeparator.isNumber(name))
                 .forEach(headerLabels::add);
@@ -64,11 +76,11 @@ final class RowLayout {
         dateColumns = dateColumnNames.stream().map(this::getFileColumn).toList();
         unpivotedColumns = options.unpivotRange == null ? List.of() : getFileColumns(options.unpivotRange);
         periodLabels = getPeriodLabels(areNamed);
-        copiedColumns = IntStream.range(0, fileColumnNames.size())
+        copiedColumns = IntStream.range(0, sourceNames.size())
                 .filter(column -> !dateColumns.contains(column) && !unpivotedColumns.contains(column))
                 .boxed()
                 .toList();
-        copiedColumns.forEach(column -> columnNames.add(fileColumnNames.get(column)));
+        copiedColumns.forEach(column -> columnNames.add(sourceNames.get(column)));
         if (dateColumns.isEmpty()) {
             timeColumn = options.timeColumn;
         } else {
@@ -122,12 +134,12 @@ final class RowLayout {
 
     /** Returns the names of the file's columns that form the time column, if there are several. */
     List<String> getDateColumnNames() {
-        return dateColumns.stream().map(fileColumnNames::get).toList();
+        return dateColumns.stream().map(sourceNames::get).toList();
     }
 
     /** Returns whether the columns of --unpivot are named by times of day. */
     boolean hasClockColumns() {
-        return unpivotedColumns.stream().map(fileColumnNames::get).anyMatch(PeriodColumns::containsClockTime);
+        return unpivotedColumns.stream().map(sourceNames::get).anyMatch(PeriodColumns::containsClockTime);
     }
 
     /** Returns the rows that {@link #convertRow} would yield for {@code part}, if they are its own and form a table. */
@@ -138,7 +150,7 @@ final class RowLayout {
     /** See {@link FilePart#readCells(int, Set)}. */
     Optional<CellTable> readCells(FilePart part, Set<Integer> unusedColumns) {
         return filters.isEmpty() && dateColumns.isEmpty() && unpivotedColumns.isEmpty()
-                ? part.readCells(fileColumnNames.size(), unusedColumns)
+                ? part.readCells(fileColumnNames.size(), unusedColumns).map(partitionColumns::appendTo)
                 : Optional.empty();
     }
 
@@ -148,8 +160,14 @@ final class RowLayout {
         return index >= 0 && index < copiedColumns.size() ? copiedColumns.get(index) : -1;
     }
 
+    /** Returns whether {@code column} of the converted rows comes from the name of a directory. */
+    boolean isPartitionColumn(int column) {
+        return findFileColumn(column) >= fileColumnNames.size();
+    }
+
     /** Yields no row, one, or with --unpivot one for each period whose cell is not empty. */
-    void convertRow(Row row, Consumer<Row> consumer) {
+    void convertRow(Row fileRow, Consumer<Row> consumer) {
+        Row row = partitionColumns.appendTo(fileRow, fileColumnNames.size());
         if (isExcluded(row)) {
             return;
         }
@@ -180,7 +198,8 @@ final class RowLayout {
     /** Returns whether --where excludes a row without a reading that repeats two column names, or has only labels. */
     boolean isExcludedHeader(Row row) {
         // The reader drops a repeated header, except one that starts with a byte-order mark.
-        if (!isExcluded(row)
+        if (filters.isEmpty()
+                || !isExcluded(partitionColumns.appendTo(row, fileColumnNames.size()))
                 || (row.getCell(0).startsWith("\uFEFF")
                         && IntStream.range(1, fileColumnNames.size())
                                 .allMatch(column -> row.getCell(column).equals(fileColumnNames.get(column))))) {
@@ -216,7 +235,7 @@ final class RowLayout {
     private InvalidInputException createFilterError(Row row, int column, String problem) {
         return new InvalidInputException(
                 "%s, row %d, column \"%s\", value %s: %s",
-                path, row.number(), fileColumnNames.get(column), quoteForMessage(row.getPaddedCell(column)), problem);
+                path, row.number(), sourceNames.get(column), quoteForMessage(row.getPaddedCell(column)), problem);
     }
 
     private String joinDateParts(Row row) {
@@ -239,7 +258,15 @@ final class RowLayout {
 
     /** Names such as h1 or 02X are the labels. Other names, such as 00:30, are numbered in order. */
     private List<String> getPeriodLabels(boolean areNamed) {
-        List<String> names = unpivotedColumns.stream().map(fileColumnNames::get).toList();
+        if (unpivotedColumns.isEmpty()) {
+            return List.of();
+        }
+        List<String> names = unpivotedColumns.stream().map(sourceNames::get).toList();
+        PeriodColumns.findInterleavedName(names, options.periodMinutes).ifPresent(name -> {
+            throw new InvalidInputException(
+                    "%s: --unpivot would store the column \"%s\" as readings, but its name does not continue those of the periods; remove any other columns between the periods, or if it is a period, name the columns by the numbers of their periods with --columns",
+                    path, name);
+        });
         PeriodColumns.findMisplacedClockTime(names, options.periodMinutes).ifPresent(name -> {
             throw new InvalidInputException(
                     "%s: --unpivot counts periods of %d minutes from midnight, which would store the column \"%s\" at another time; check --period-minutes, or name the columns by the numbers of their periods with --columns",
@@ -270,6 +297,6 @@ final class RowLayout {
     }
 
     private int getFileColumn(String name) {
-        return ColumnNames.getIndex(fileColumnNames, FileColumnNames.truncateName(name), path);
+        return ColumnNames.getIndex(sourceNames, FileColumnNames.truncateName(name), path);
     }
 }

@@ -4,6 +4,7 @@ import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.cli.load.TypeInference.isMajority;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Doubles;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DateFormat;
@@ -13,6 +14,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.TimeResolution;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +27,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the schema of a new table: its time column, and through {@link TypeInference} the other columns' types. */
 final class SchemaInference {
@@ -32,17 +35,20 @@ final class SchemaInference {
     private static final Pattern CALENDAR_NAME =
             Pattern.compile(".*(date|datum|day|week|month)s?", Pattern.CASE_INSENSITIVE);
 
-    private final List<SourceFile> files;
     private final SourceFile file;
     private final List<Integer> seriesColumns;
     private final List<List<String>> samples = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
     private final Map<Integer, ColumnType> givenTypes = new HashMap<>();
 
-    private SchemaInference(List<SourceFile> files, List<Integer> seriesColumns) {
+    private @Nullable CandidateTimeCheck candidateCheck;
+
+    /** @param candidateCheck must get all files of the load, and is null if the time column needs no check */
+    record Result(TableSchema schema, @Nullable CandidateTimeCheck candidateCheck) {}
+
+    private SchemaInference(SourceFile file, List<Integer> seriesColumns) {
         this.seriesColumns = seriesColumns;
-        this.files = files;
-        file = files.getFirst();
+        this.file = file;
         file.options()
                 .columnTypes
                 .forEach((name, type) -> givenTypes.put(file.getColumnIndex(name), LoadOptions.parseType(type)));
@@ -61,6 +67,9 @@ final class SchemaInference {
 
     /** A declared type holds, except that text may have a unit, or be a candidate for the time of a file that declares none. */
     private ColumnType chooseType(int column) {
+        if (file.layout().isPartitionColumn(column)) {
+            return ColumnType.TEXT;
+        }
         Optional<ColumnType> declaredType = file.findDeclaredType(column);
         if (declaredType.isPresent() && declaredType.get() != ColumnType.TEXT) {
             return declaredType.get();
@@ -75,9 +84,11 @@ final class SchemaInference {
                 : ColumnType.TEXT;
     }
 
-    /** The first of {@code files} decides. Its columns at {@code seriesColumns} are text by default. A single one, of text or integers, forms a primary key with the time. */
-    static TableSchema inferSchema(List<SourceFile> files, List<Integer> seriesColumns) {
-        return new SchemaInference(files, seriesColumns).createSchema();
+    /** The columns of {@code firstFile} at {@code seriesColumns} are text by default. A single one, of text or integers, forms a primary key with the time. */
+    static Result inferSchema(SourceFile firstFile, List<Integer> seriesColumns) {
+        SchemaInference inference = new SchemaInference(firstFile, seriesColumns);
+        TableSchema schema = inference.createSchema();
+        return new Result(schema, inference.candidateCheck);
     }
 
     private TableSchema createSchema() {
@@ -95,7 +106,9 @@ final class SchemaInference {
         List<Column> columns = new ArrayList<>();
         for (int column = 0; column < types.size(); column++) {
             columns.add(new Column(file.columnNames().get(column), givenTypes.getOrDefault(column, types.get(column))));
-            if (types.get(column) == ColumnType.TEXT && !givenTypes.containsKey(column)) {
+            if (types.get(column) == ColumnType.TEXT
+                    && !givenTypes.containsKey(column)
+                    && !file.layout().isPartitionColumn(column)) {
                 TypeInference.reportNumbersInText(file, column);
             }
         }
@@ -108,9 +121,32 @@ final class SchemaInference {
                     "the table gets no primary key, which needs a single series column of text or integers");
         }
         PrimaryKey key = hasKey ? new PrimaryKey(seriesColumns.getFirst(), TimeResolution.SECOND) : null;
-        return file.options().isLookup
-                ? TableSchema.createLookup(columns, key)
-                : new TableSchema(columns, timeIndex, key);
+        if (file.options().isLookup) {
+            return TableSchema.createLookup(columns, key);
+        }
+        TableSchema schema = new TableSchema(columns, timeIndex, key);
+        return hasKey && schema.getTimeColumn().type().isInteger() ? fitTimeResolution(schema) : schema;
+    }
+
+    /** Gives {@code schema} the coarsest resolution whose keys hold the first integer times, as that allows the most series. */
+    private TableSchema fitTimeResolution(TableSchema schema) {
+        int column = schema.timeColumnIndex();
+        List<Double> times = samples.get(column).stream()
+                .flatMap(value -> Stream.ofNullable(Doubles.tryParse(value)))
+                .toList();
+        return Stream.of(TimeResolution.values())
+                .map(resolution -> new TableSchema(
+                        schema.columns(), column, new PrimaryKey(schema.getSeriesColumnIndex(), resolution)))
+                .filter(candidate -> {
+                    TimeRange limits = candidate.getKeyCodec().getTimeLimits();
+                    return times.stream().allMatch(time -> time >= limits.firstTime() && time <= limits.lastTime());
+                })
+                .findFirst()
+                .orElseThrow(
+                        () -> file.createValueError(
+                                column,
+                                samples.get(column).getFirst(),
+                                "the primary key of a table of many series holds integer times only within ±2^52; write the times as timestamps or in a coarser unit, or omit --series-columns"));
     }
 
     /** Returns the index of the time column, and sets its type. */
@@ -120,7 +156,7 @@ final class SchemaInference {
         if (timeColumn == null
                 && file.options().getSecondTimeColumn() == null
                 && types.get(timeIndex).isTemporal()) {
-            CandidateTimeCheck.checkTimeColumn(files, types, timeIndex);
+            candidateCheck = new CandidateTimeCheck(file, List.copyOf(types), timeIndex);
         }
         if (!givenTypes.containsKey(timeIndex)) {
             types.set(timeIndex, inferTimeType(timeIndex));
@@ -135,6 +171,9 @@ final class SchemaInference {
         }
         if (types.get(column).isTemporal()) {
             return types.get(column);
+        }
+        if (isTemporalPartition(column)) {
+            return TypeInference.inferType(file, column);
         }
         if (file.options().isoWeeks || file.options().compactMonths) {
             return ColumnType.DATE;
@@ -189,6 +228,7 @@ final class SchemaInference {
                         column -> types.get(column) == ColumnType.DATE,
                         column -> types.get(column).isTemporal(),
                         column -> ColumnNames.isTimeName(file.columnNames().get(column)) && !isClockTime(column),
+                        this::isTemporalPartition,
                         column -> (column == 0 || hasCalendarName(column))
                                 && (isSerial(column)
                                         || isCompactWeek(column)
@@ -225,6 +265,11 @@ final class SchemaInference {
                 .distinct()
                 .toList();
         return compactTypes.size() == 1 ? compactTypes.getFirst() : Optional.empty();
+    }
+
+    private boolean isTemporalPartition(int column) {
+        return file.layout().isPartitionColumn(column)
+                && TypeInference.inferType(file, column).isTemporal();
     }
 
     private boolean hasCalendarName(int column) {

@@ -1,11 +1,13 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.expression.type.TextValues.quoteForMessage;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.InputFile;
+import io.arimadb.cli.load.file.PartitionColumns;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.Quantities;
@@ -16,12 +18,14 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An input file, seen as the rows that its {@link RowLayout} yields.
  *
- * @param sample about the first {@link InputFile#SAMPLE_ROW_COUNT} of those rows, without a footer
+ * @param sampleReference about the first {@link InputFile#SAMPLE_ROW_COUNT} of those rows, without a footer
  * @param forms of all those rows
  * @param units the unit to remove from the cells of a column, by its index
  * @param isNewTable whether the table's schema is inferred from the files
@@ -41,7 +45,7 @@ record SourceFile(
         InputFile input,
         FileVersion version,
         RowLayout layout,
-        List<Row> sample,
+        AtomicReference<List<Row>> sampleReference,
         CellForms forms,
         Map<Integer, String> units,
         LoadOptions options,
@@ -67,7 +71,22 @@ record SourceFile(
         List<String> tableNames = existingSchema == null
                 ? List.of()
                 : existingSchema.getNamedColumns().stream().map(Column::name).toList();
-        List<String> names = FileColumnNames.chooseNames(input, givenNames, tableNames, noticeConsumer);
+        PartitionColumns partitionColumns = PartitionColumns.find(path, input.getHeader());
+        int headerSize = input.getHeader().size();
+        List<String> names;
+        if (headerSize > 0
+                && givenNames.size() == headerSize + partitionColumns.names().size()) {
+            names = FileColumnNames.chooseNames(input, givenNames.subList(0, headerSize), List.of(), noticeConsumer);
+            partitionColumns =
+                    new PartitionColumns(givenNames.subList(headerSize, givenNames.size()), partitionColumns.values());
+        } else {
+            List<String> partitionNames = partitionColumns.names();
+            List<String> otherNames = tableNames.stream()
+                    .filter(name -> ColumnNames.findIndex(partitionNames, name) < 0)
+                    .toList();
+            names = FileColumnNames.chooseNames(input, givenNames, List.of(tableNames, otherNames), noticeConsumer);
+            partitionColumns = PartitionColumns.find(path, names);
+        }
         DeclaredTypeCheck.checkColumns(input, names, options);
         List<String> dateColumns = options.dateColumns;
         if (!options.isLookup
@@ -82,12 +101,17 @@ record SourceFile(
             }
         }
         RowLayout layout = new RowLayout(
-                path, names, !givenNames.isEmpty() || !input.getHeader().isEmpty(), dateColumns, options);
+                path,
+                names,
+                !givenNames.isEmpty() || !input.getHeader().isEmpty(),
+                partitionColumns,
+                dateColumns,
+                options);
         SourceFile file = new SourceFile(
                 input,
                 version,
                 layout,
-                readSample(input, layout, /* mayHaveFooter= */ !options.isLookup),
+                new AtomicReference<>(readSample(input, layout, /* mayHaveFooter= */ !options.isLookup)),
                 CellForms.scanFile(
                         input, layout, options, findTextIds(input, layout, options, seriesNames, existingSchema)),
                 new HashMap<>(),
@@ -96,6 +120,17 @@ record SourceFile(
                 noticeConsumer);
         options.units.forEach((name, unit) -> file.units.put(file.getColumnIndex(name), unit));
         return file;
+    }
+
+    List<Row> sample() {
+        return requireNonNull(sampleReference.get());
+    }
+
+    /** Frees what only the detection of formats needs, so that the heap does not grow with the number of files. */
+    void releaseSamples() {
+        input.releaseSample();
+        sampleReference.set(List.of());
+        forms.releaseCells();
     }
 
     List<String> columnNames() {
@@ -108,10 +143,17 @@ record SourceFile(
 
     /** Returns the type that the file declares for {@code column}, if it is a column of the file. */
     Optional<ColumnType> findDeclaredType(int column) {
-        int fileColumn = layout.findFileColumn(column);
-        return fileColumn < 0 || fileColumn >= input.getHeader().size()
-                ? Optional.empty()
-                : input.findColumnType(fileColumn);
+        return findHeaderColumn(column).flatMap(input::findColumnType);
+    }
+
+    /** See {@link InputFile#findDurationUnit}. */
+    Optional<ChronoUnit> findDurationUnit(int column) {
+        return findHeaderColumn(column).flatMap(input::findDurationUnit);
+    }
+
+    private Optional<Integer> findHeaderColumn(int column) {
+        return Optional.of(layout.findFileColumn(column))
+                .filter(index -> index >= 0 && index < input.getHeader().size() && !layout.isPartitionColumn(column));
     }
 
     /** Returns whether the file declares a floating-point type for {@code column}. Its integers are then no evidence of identifiers or times. */
@@ -163,7 +205,7 @@ record SourceFile(
                 consumer.accept(value);
             }
         };
-        sample.forEach(rowConsumer);
+        sample().forEach(rowConsumer);
         scanRows(input, layout, needsMore, rowConsumer);
     }
 
@@ -199,7 +241,7 @@ record SourceFile(
     /** Creates an error about the first cell of {@code column} that holds {@code value}. */
     InvalidInputException createValueError(int column, String value, String problem) {
         String location = Stream.concat(
-                        sample.stream().filter(row -> getValue(row, column).equals(value)),
+                        sample().stream().filter(row -> getValue(row, column).equals(value)),
                         forms.getCells(column).stream()
                                 .filter(cell -> removeUnit(cell.text(), column).equals(value))
                                 .map(cell -> new Row(cell.rowNumber(), List.of())))

@@ -1,6 +1,7 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.arimadb.cli.load.file.InputFile;
@@ -14,10 +15,13 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The rows of the files in a table that exists only within the load's transaction, and the SQL that relates them to the
@@ -48,12 +52,13 @@ final class StagedRows {
     TableLoader.Totals copyRows(List<RowEncoder> encoders, BiConsumer<InputFile, RowBuffer> listener)
             throws IOException, SQLException, InterruptedException {
         var _ = stage.createTable();
-        List<InputFile> files = encoders.stream().map(RowEncoder::getInput).toList();
+        Map<InputFile, Integer> indexesByFile = new HashMap<>();
+        encoders.forEach(encoder -> indexesByFile.put(encoder.getInput(), indexesByFile.size()));
         return stage.copyRows(encoders, (file, rows) -> {
             listener.accept(file, rows);
             RowBatch batch = rows.toBatch();
             long[] fileIndexes = new long[batch.getRowCount()];
-            Arrays.fill(fileIndexes, files.indexOf(file));
+            Arrays.fill(fileIndexes, requireNonNull(indexesByFile.get(file)));
             return batch.appendColumns(
                     new RowBatch(List.of(ColumnVector.ofLongs(ColumnType.INTEGER, fileIndexes)), fileIndexes.length));
         });
@@ -61,17 +66,43 @@ final class StagedRows {
 
     /** Inserts the rows into the table of the load, with {@code conflictClause}, and drops the table. */
     void moveRows(String conflictClause) throws SQLException {
+        insertRows(List.of(), "", conflictClause);
+    }
+
+    /** Like {@link #moveRows(String)}, but takes {@code storedColumns} from the stored row that has the primary key and satisfies {@code condition}. */
+    void moveRows(List<Integer> storedColumns, String condition, String conflictClause) throws SQLException {
+        List<Integer> keyColumns = new ArrayList<>(seriesColumns);
+        if (target.schema().hasTimeColumn()) {
+            keyColumns.add(timeColumn);
+        }
+        String join = " LEFT JOIN (SELECT %s FROM %s t WHERE %s) t ON %s"
+                .formatted(
+                        Stream.concat(keyColumns.stream(), storedColumns.stream())
+                                .map(this::formatStoredColumn)
+                                .collect(joining(", ")),
+                        quoteIdentifier(target.table()),
+                        condition,
+                        keyColumns.stream()
+                                .map(column -> "s.c" + column + " = " + formatStoredColumn(column))
+                                .collect(joining(" AND ")));
+        insertRows(storedColumns, join, conflictClause);
+    }
+
+    private void insertRows(List<Integer> storedColumns, String join, String conflictClause) throws SQLException {
         List<Column> columns = target.schema().getNamedColumns();
         // A direct cast from double precision to numeric would round to 15 digits.
         String values = IntStream.range(0, columns.size())
-                .mapToObj(index -> "c" + index + (columns.get(index).declaredNumeric() ? "::text::numeric" : ""))
+                .mapToObj(index -> storedColumns.contains(index)
+                        ? formatStoredColumn(index)
+                        : "s.c" + index + (columns.get(index).declaredNumeric() ? "::text::numeric" : ""))
                 .collect(joining(", "));
         target.client()
-                .executeUpdate("INSERT INTO %s SELECT %s FROM %s %s"
+                .executeUpdate("INSERT INTO %s SELECT %s FROM %s s%s %s"
                         .formatted(
                                 quoteIdentifier(target.table()),
                                 values,
                                 quoteIdentifier(stage.table()),
+                                join,
                                 conflictClause));
         target.client().executeUpdate("DROP TABLE " + quoteIdentifier(stage.table()));
     }

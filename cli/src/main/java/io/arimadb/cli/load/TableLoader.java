@@ -8,8 +8,10 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeResolution;
 import java.io.IOException;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
@@ -61,14 +63,28 @@ record TableLoader(Client client, String table, TableSchema schema) {
                         quoteIdentifier(column.name()) + " " + column.type().getSqlName())
                 .collect(joining(", "));
         String key = schema.hasPrimaryKey() ? ", PRIMARY KEY (%s)".formatted(formatKeyColumns()) : "";
-        String sql = "CREATE TABLE %s (%s%s) WITH (time_column = %s)"
+        PrimaryKey primaryKey = schema.primaryKey();
+        String resolution =
+                schema.hasSeriesColumn() && primaryKey != null && primaryKey.resolution() != TimeResolution.SECOND
+                        ? ", time_resolution = "
+                                + quoteString(primaryKey.resolution().getSqlName())
+                        : "";
+        String sql = "CREATE TABLE %s (%s%s) WITH (time_column = %s%s)"
                 .formatted(
                         quoteIdentifier(table),
                         columns,
                         key,
-                        quoteString(schema.getTimeColumn().name()));
+                        quoteString(schema.getTimeColumn().name()),
+                        resolution);
         client.executeUpdate(sql);
         return sql;
+    }
+
+    List<String> listNotNullColumns() throws SQLException {
+        return client.executeQuery(
+                        "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public' AND is_nullable = 'NO' AND table_name = "
+                                + quoteString(table))
+                .getColumn("column_name", String.class);
     }
 
     String formatKeyColumns() {

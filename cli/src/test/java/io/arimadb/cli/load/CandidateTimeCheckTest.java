@@ -82,18 +82,20 @@ class CandidateTimeCheckTest {
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 1402", "--time-column start");
     }
 
-    @Test
-    void refusesDifferenceInALaterFile() throws Exception {
-        List<SourceFile> files = new ArrayList<>();
-        for (String content : List.of(
-                "received_at,start,v\n2024-05-14 18:00,2024-05-14 18:00,0\n",
-                "start,received_at,v\n2024-05-14 19:00,2024-05-15 07:00,1\n")) {
-            Path path = Files.writeString(directory.resolve(files.size() + ".csv"), content);
-            files.add(SourceFile.open(path, new LoadOptions(), List.of(), List.of(), null, _ -> {}));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesDifferenceInALaterFile(boolean isInLaterBatch) throws Exception {
+        List<Path> files = new ArrayList<>();
+        while (files.size() < (isInLaterBatch ? LoadPlan.BATCH_FILE_COUNT : 1)) {
+            files.add(Files.writeString(
+                    directory.resolve(files.size() + ".csv"),
+                    "received_at,start,v\n2024-05-14 18:00,2024-05-14 18:00,0\n"));
         }
+        files.add(Files.writeString(
+                directory.resolve("late.csv"), "start,received_at,v\n2024-05-14 19:00,2024-05-15 07:00,1\n"));
 
-        assertThatThrownBy(() -> SchemaInference.inferSchema(files, List.of()))
-                .hasMessageContainingAll("1.csv, line 2", "--time-column start");
+        assertThatThrownBy(() -> LoadedFile.loadFiles(null, List.of(), List.of(), List.of(), files))
+                .hasMessageContainingAll("late.csv, line 2", "--time-column start");
     }
 
     @Test

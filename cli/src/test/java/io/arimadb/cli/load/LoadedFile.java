@@ -14,6 +14,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,17 +47,31 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
             Path path,
             String... arguments)
             throws Exception {
+        return loadFiles(existingSchema, seriesColumns, seriesNames, List.of(), List.of(path), arguments);
+    }
+
+    static LoadedFile loadFiles(
+            TableSchema existingSchema,
+            List<Integer> seriesColumns,
+            List<String> seriesNames,
+            List<String> columnNames,
+            List<Path> paths,
+            String... arguments)
+            throws Exception {
         LoadOptions options = new LoadOptions();
         Main.createCommandLine(options).parseArgs(arguments);
         options.validate();
         options.resolveLookup(existingSchema);
-        Set<String> notices = new LinkedHashSet<>();
-        SourceFile file = SourceFile.open(path, options, List.of(), seriesNames, existingSchema, notices::add);
-        TableSchema schema =
-                existingSchema == null ? SchemaInference.inferSchema(List.of(file), seriesColumns) : existingSchema;
-        LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
-        RowEncoder encoder = new RowEncoder(file, schema, seriesColumns);
-        ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.formatRows(rows.toBatch()));
+        Set<String> notices = Collections.synchronizedSet(new LinkedHashSet<>());
+        LoadPlan plan = LoadPlan.create(
+                paths,
+                path -> SourceFile.open(path, options, columnNames, seriesNames, existingSchema, notices::add),
+                file -> existingSchema == null
+                        ? SchemaInference.inferSchema(file, seriesColumns)
+                        : new SchemaInference.Result(existingSchema, null),
+                _ -> seriesColumns);
+        LoadedFile result = new LoadedFile(plan.schema(), new ArrayList<>(), new ArrayList<>());
+        ParallelEncoder.encodeFiles("Test", plan.encoders(), (_, rows) -> result.formatRows(rows.toBatch()));
         result.notices.addAll(notices);
         return result;
     }

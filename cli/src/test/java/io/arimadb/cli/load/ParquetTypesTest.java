@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParquetTypesTest {
     private static final String ZONE_OPTION = "--time-zone=Europe/Berlin";
+
+    /** pyarrow's serialization of a schema with the column clock, a duration in seconds. */
+    private static final String DURATION_SCHEMA = """
+            /////3gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAA\
+            AAESEAAAABwAAAAEAAAAAAAAAAUAAABjbG9jawAGAAgABgAGAAAAAAAAAAAAAAA=""";
+
+    /** The same for the column p, a pandas period. Its frequency is "M" and four spaces. */
+    private static final String PERIOD_SCHEMA = """
+            /////xgBAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAYAAAAAAASABgACAAGAAcADAAAABAAFAAS\
+            AAAAAAABAhQAAAC0AAAACAAAABAAAAAAAAAAAQAAAHAAAAACAAAAVAAAAAQAAAC8////IAAAAAQAAAARAAAAeyJmcmVxIjogIk0iICAgIH0A\
+            AAAYAAAAQVJST1c6ZXh0ZW5zaW9uOm1ldGFkYXRhAAAAAAgADAAEAAgACAAAABwAAAAEAAAADQAAAHBhbmRhcy5wZXJpb2QAAAAUAAAAQVJS\
+            T1c6ZXh0ZW5zaW9uOm5hbWUAAAAACAAMAAgABwAIAAAAAAAAAUAAAAAAAAAA""";
 
     @TempDir
     Path directory;
@@ -140,13 +153,81 @@ class ParquetTypesTest {
         assertThat(LoadedFile.loadIntoTable(schema, file, ZONE_OPTION).rows()).containsExactly("2024-01-31");
     }
 
-    @ExpectedToFail("the directory names of a partitioned data set are not read")
     @Test
     void readsPartitionColumnFromDirectoryName() throws Exception {
         Files.createDirectory(directory.resolve("meter=4101"));
         Path file = writeParquet("meter=4101/part-0.parquet", "SELECT DATE '2024-01-31' AS day, 2.5 AS v", "");
 
-        assertThat(loadIntoNewTable(file).rows().getFirst()).contains("4101");
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("2024-01-31|2.5|4101");
+    }
+
+    @Test
+    void decodesBinaryStrings() throws Exception {
+        Path file = writeParquet(
+                "SELECT encode('Süd''s\\1') AS meter, DATE '2024-01-31' AS day, [encode('é')] AS tags, NULL::BLOB AS note");
+
+        assertThat(LoadedFile.loadFile(null, List.of(0), List.of("meter"), file).rows())
+                .containsExactly("Süd's\\1|2024-01-31|{é}|NULL");
+    }
+
+    @Test
+    void refusesInvalidUtf8UnlessTheTableLacksItsColumn() throws Exception {
+        Path file = writeParquet(
+                "SELECT i AS ts, if(i = 1500, 'S\\xFCd'::BLOB, 'Nord'::BLOB) AS zone FROM range(2000) t(i)");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file))
+                .hasMessageContainingAll("row 1501, column \"zone\"", "not UTF-8");
+        TableSchema schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0);
+        assertThat(LoadedFile.loadIntoTable(schema, file).rows()).hasSize(2000);
+    }
+
+    @Test
+    void keepsNamesThatDifferOnlyInCase() throws Exception {
+        Path file = writeParquet("SELECT 1 AS ts, 50 AS POWER, 1013 AS other");
+        // DuckDB also renames such columns when it writes them.
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("other", "power"), ISO_8859_1);
+        TableSchema schema = new TableSchema(
+                List.of(new Column("ts", ColumnType.BIGINT), new Column("power", ColumnType.INTEGER)), 0);
+
+        assertThat(LoadedFile.loadIntoTable(schema, file).rows()).containsExactly("1|1013");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1800, 2024-01-31 00:30:00", "86400, 2024-02-01 00:00:00"})
+    void readsDurationAsTimeOfDay(long seconds, String expectedTime) throws Exception {
+        Path file = writeParquet(
+                "SELECT DATE '2024-01-31' AS day, %d::BIGINT AS clock".formatted(seconds),
+                "(KV_METADATA {'ARROW:schema': '%s'})".formatted(DURATION_SCHEMA));
+
+        assertThat(loadIntoNewTable(file, "--time-of-day-column=clock").rows())
+                .containsExactly(expectedTime + "|" + seconds);
+    }
+
+    /** The ordinals and the starts are those of pandas 3.0. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            M,     649,      2024-02-01
+            M,     -8,       1969-05-01
+            Q-DEC, 216,      2024-01-01
+            Q-MAR, 219,      2024-01-01
+            Y-JUN, 54,       2023-07-01
+            W-SUN, 2825,     2024-02-12
+            W-WED, -34,      1969-05-01
+            B,     14119,    2024-02-14
+            B,     -172,     1969-05-06
+            D,     19767,    2024-02-14
+            h,     474421,   2024-02-14 13:00:00
+            30min, 28465290, 2024-02-14 13:30:00
+            """)
+    void readsPandasPeriodAsItsStart(String frequency, long ordinal, String expectedTime) throws Exception {
+        String schema = new String(Base64.getDecoder().decode(PERIOD_SCHEMA), ISO_8859_1)
+                .replace("\"M\"    ", "%-7s".formatted('"' + frequency + '"'));
+        Path file = writeParquet(
+                "SELECT %d::BIGINT AS p".formatted(ordinal),
+                "(KV_METADATA {'ARROW:schema': '%s'})"
+                        .formatted(Base64.getEncoder().encodeToString(schema.getBytes(ISO_8859_1))));
+
+        assertThat(loadIntoNewTable(file).rows()).containsExactly(expectedTime);
     }
 
     @Test

@@ -227,6 +227,22 @@ class TimeLayoutTest {
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageNotContaining("--unpivot 06:00");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            h1,f1,h2,f2,h3                | f1
+            h1,h1_flag,h2,h2_flag,h3      | h1_flag
+            h1,h1.1,h2,h2.1,h3            | h1.1
+            1,1,2,2,3                     | 1
+            00:00,status,01:00,note,02:00 | status
+            """)
+    void refusesOtherColumnsBetweenPeriods(String header, String expectedName) throws Exception {
+        Path file = Files.writeString(directory.resolve("flags.csv"), "day," + header + "\n2024-01-31,5,0,6,0,7\n");
+        String range = header.replaceFirst(",.*,", "..");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--unpivot=" + range, "--period-minutes=60", "--header-line=1"))
+                .hasMessageContaining("would store the column \"" + expectedName + "\" as readings");
+    }
+
     @Test
     void unpivotsFileWithoutHeader() throws Exception {
         Path file = writeFile(

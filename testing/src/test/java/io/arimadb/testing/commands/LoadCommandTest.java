@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("process")
 class LoadCommandTest {
@@ -266,7 +265,6 @@ class LoadCommandTest {
                         .toList());
     }
 
-    @ExpectedToFail("the upsert proposes NULL for the absent column")
     @Test
     void replaceKeepsAbsentNotNullColumn() throws Exception {
         try (Client client = new Client(cluster.connect())) {
@@ -276,10 +274,29 @@ class LoadCommandTest {
         }
         loadFiles("--table load_not_null --replace", "ts,mw\n1,5\n").checkSuccess();
 
+        assertRefusal(loadFiles("--table load_not_null --replace", "ts,mw\n1,6\n2,7\n"), "not-null constraint");
+        assertRefusal(loadFiles("--table load_not_null --replace", "ts,mw\n1,6\n1,7\n"), "this key twice");
         assertThat(readValues("load_not_null")).containsExactly(5.0);
     }
 
-    @ExpectedToFail("a new table always has the time_resolution 'second'")
+    @ParameterizedTest
+    @CsvSource({"load_not_null_series, true", "load_not_null_lookup, false"})
+    void replaceKeepsAbsentNotNullColumnOfEachSeries(String table, boolean hasTime) throws Exception {
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate("CREATE TABLE %s (meter text, %s mw float8, quality text NOT NULL, PRIMARY KEY (%s))"
+                    .formatted(table, hasTime ? "ts bigint," : "", hasTime ? "meter, ts" : "meter"));
+            String time = hasTime ? "1," : "";
+            client.executeUpdate("INSERT INTO %s VALUES ('A', %2$s 1, 'a'), ('B', %2$s 2, 'b')".formatted(table, time));
+
+            loadFiles("--table " + table + " --replace", (hasTime ? "ts," : "") + "meter,mw\n" + time + "B,5\n")
+                    .checkSuccess();
+
+            assertThat(client.executeQuery("SELECT quality || mw::text AS row FROM " + table + " ORDER BY meter")
+                            .getColumn("row", String.class))
+                    .containsExactly("a1", "b5");
+        }
+    }
+
     @Test
     void createsTableOfSeriesWithUnixMilliseconds() throws Exception {
         loadFiles(
@@ -290,7 +307,6 @@ class LoadCommandTest {
         assertThat(readValues("load_milliseconds")).containsExactly(1.0, 2.0);
     }
 
-    @ExpectedToFail("the sample of every file stays in memory")
     @Test
     void heapDoesNotGrowWithFileCount() throws Exception {
         String rows = formatRows(IntStream.range(0, 1000), 1);
@@ -302,7 +318,6 @@ class LoadCommandTest {
         loadWithSmallHeap("--table load_many_files", files).checkSuccess();
     }
 
-    @ExpectedToFail("all rows of a day with a clock change stay in memory")
     @Test
     void heapDoesNotGrowWithRowsOfClockChange() throws Exception {
         List<String> lines = new ArrayList<>(List.of("meter,day,period,mw"));

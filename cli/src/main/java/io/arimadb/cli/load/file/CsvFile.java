@@ -36,7 +36,7 @@ final class CsvFile implements InputFile {
     private final int trailingDelimiterCount;
     private final Header header;
     private final boolean hasPaddedHeader;
-    private final List<Row> sample;
+    private List<Row> sample;
     private final Optional<List<FilePart>> indexedParts;
 
     CsvFile(Path path, boolean compressed, FileOptions options) throws IOException {
@@ -70,6 +70,11 @@ final class CsvFile implements InputFile {
     @Override
     public List<Row> getSample() {
         return sample;
+    }
+
+    @Override
+    public void releaseSample() {
+        sample = sample.stream().limit(1).toList();
     }
 
     @Override

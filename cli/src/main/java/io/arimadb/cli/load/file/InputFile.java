@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -19,6 +20,11 @@ public interface InputFile {
 
     /** Opens a file by its content, whatever its extension. */
     static InputFile open(Path path, FileOptions options) throws IOException {
+        if (Files.isDirectory(path)) {
+            throw new InvalidInputException(
+                    "%1$s is a directory; pass its files, such as %1$s/*.parquet, or %1$s/*/*.parquet for a partitioned data set",
+                    path);
+        }
         if (Files.exists(path) && !Files.isRegularFile(path)) {
             throw new InvalidInputException("%s is not a regular file; to load from a pipe, use psql's \\copy", path);
         }
@@ -49,6 +55,14 @@ public interface InputFile {
 
     /** Returns about the first {@link #SAMPLE_ROW_COUNT} data rows. */
     List<Row> getSample();
+
+    /** Reduces the sample to its first row. */
+    void releaseSample();
+
+    /** Returns the unit of a column of integers, if the file declares them to be durations. */
+    default Optional<ChronoUnit> findDurationUnit(int column) {
+        return Optional.empty();
+    }
 
     /** Returns the type that holds the values of a column, if the file declares one. */
     default Optional<ColumnType> findColumnType(int column) {

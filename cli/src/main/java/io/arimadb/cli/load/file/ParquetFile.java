@@ -13,6 +13,7 @@ import io.arimadb.storage.ColumnVector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,7 +42,7 @@ final class ParquetFile implements InputFile {
     private final String source;
     private final List<String> header = new ArrayList<>();
     private final List<ParquetColumn> columns = new ArrayList<>();
-    private final List<Row> sample = new ArrayList<>();
+    private List<Row> sample = new ArrayList<>();
     private final long byteCount;
     private final long[] groupRowCounts;
     private final long rowCount;
@@ -54,7 +55,7 @@ final class ParquetFile implements InputFile {
                 readColumns("DESCRIBE FROM read_parquet(" + source + ")", List.of(ColumnType.TEXT, ColumnType.TEXT), 0);
         ParquetSchema schema = ParquetSchema.read(path, (sql, types) -> readColumns(sql, types, 0));
         for (int index = 0; index < description.getFirst().size(); index++) {
-            header.add(description.getFirst().getText(index));
+            header.add(schema.names().get(index));
             columns.add(
                     ParquetColumn.of(index + 1, description.getLast().getText(index), schema, options.parquetTimes));
         }
@@ -90,6 +91,16 @@ final class ParquetFile implements InputFile {
     @Override
     public List<Row> getSample() {
         return sample;
+    }
+
+    @Override
+    public void releaseSample() {
+        sample = sample.stream().limit(1).toList();
+    }
+
+    @Override
+    public Optional<ChronoUnit> findDurationUnit(int column) {
+        return Optional.ofNullable(columns.get(column).durationUnit());
     }
 
     @Override
@@ -152,6 +163,16 @@ final class ParquetFile implements InputFile {
         }
     }
 
+    private Row markInvalidBytes(Row row) {
+        Row result = row;
+        for (int column = 0; column < columns.size(); column++) {
+            if (columns.get(column).isBinary() && row.getCell(column).indexOf(0) >= 0) {
+                result = result.addDefect(column, Row.Defect.INVALID_BYTES);
+            }
+        }
+        return result;
+    }
+
     private final class Part implements FilePart {
         private final long startRow;
         private final long endRow;
@@ -171,7 +192,7 @@ final class ParquetFile implements InputFile {
         public void readRows(Consumer<Row> consumer) {
             CellTable cells = readCells(Set.of());
             for (int row = 0; row < cells.getRowCount(); row++) {
-                consumer.accept(cells.getRow(row).copyCells());
+                consumer.accept(markInvalidBytes(cells.getRow(row).copyCells()));
             }
         }
 

@@ -32,12 +32,14 @@ public record Row(
         IntPredicate numericCells,
         @Nullable List<String> paddedCells,
         Map<Integer, Defect> defects) {
-    /** Why the text of a worksheet's cell may not be its value. */
+    /** Why the text of a cell may not be its value. */
     public enum Defect {
         /** A formula without a valid result. The text is its source. */
         MISSING_RESULT,
         /** The number 1 in the format of a time of day, which displays it as 0:00. The text is 24:00. */
-        WHOLE_DAY
+        WHOLE_DAY,
+        /** Parquet bytes that are not UTF-8, or that include a zero. */
+        INVALID_BYTES
     }
 
     private static final Splitter ANY_DELIMITER =
@@ -89,6 +91,12 @@ public record Row(
                 index -> sourceFinder.applyAsInt(index) >= 0 && numericCells.test(sourceFinder.applyAsInt(index)),
                 newPaddedCells,
                 newDefects);
+    }
+
+    Row addDefect(int index, Defect defect) {
+        Map<Integer, Defect> newDefects = new HashMap<>(defects);
+        newDefects.put(index, defect);
+        return new Row(number, cells, numericCells, paddedCells, newDefects);
     }
 
     /** Returns all characters of a cell, which a text column stores. */

@@ -37,7 +37,7 @@ final class WorkbookFile implements InputFile {
     private final String sheetName;
     private final int firstColumn;
     private final Header header;
-    private final List<Row> sample;
+    private List<Row> sample;
     private final RangeMap<Long, String> mergedRanges = TreeRangeMap.create();
     private final boolean isDate1904;
     private final List<String> notices = new ArrayList<>();
@@ -104,6 +104,11 @@ final class WorkbookFile implements InputFile {
     @Override
     public List<Row> getSample() {
         return sample;
+    }
+
+    @Override
+    public void releaseSample() {
+        sample = sample.stream().limit(1).toList();
     }
 
     /** Numeric cells are never ambiguous, and numbers in text cells can follow any locale. */

@@ -1,5 +1,6 @@
 package io.arimadb.cli.load.text;
 
+import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -13,6 +14,9 @@ public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
 
     private static final Pattern CLOCK_TIME =
             Pattern.compile("(?i)(?<hour>\\d{1,2}):(?<minute>\\d{2})(:\\d{2})?(?<afternoon> *pm)?");
+    /** Anything but letters, and the suffixes of a period's number or of a time of day. */
+    private static final Pattern NON_WORD = Pattern.compile("(?i)\\d\\h*([abx]|dst|[ap]m)\\b|\\P{L}");
+
     private static final Pattern MERIDIEM = Pattern.compile("(?i)\\d *[ap]m");
 
     /** Finds columns among {@code names} that number the periods of a whole day. */
@@ -60,6 +64,40 @@ public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * Returns one of {@code names} that shows other columns between the periods, as in h1, flag1, h2: its words differ from those of a name before it and
+     * one after it, or the periods are numbered and it is one too many.
+     */
+    public static Optional<String> findInterleavedName(List<String> names, int periodMinutes) {
+        List<String> words = names.stream()
+                .map(name -> Ascii.toLowerCase(NON_WORD.matcher(name).replaceAll("")))
+                .toList();
+        for (int index = 1; index < names.size(); index++) {
+            String previousWords = words.get(index - 1);
+            if (!words.get(index).equals(previousWords) && words.lastIndexOf(previousWords) > index) {
+                return Optional.of(names.get(index));
+            }
+        }
+        Optional<PeriodLabel> first = PeriodLabel.find(names.getFirst());
+        Optional<PeriodLabel> last = PeriodLabel.find(names.getLast());
+        if (first.isEmpty() || last.isEmpty()) {
+            return Optional.empty();
+        }
+        int extraCount =
+                names.size() - (Math.abs(last.get().number() - first.get().number()) + 1);
+        // Only the periods of the hour that repeats in autumn can have two columns.
+        return extraCount <= 0
+                ? Optional.empty()
+                : names.stream()
+                        .filter(name -> PeriodLabel.find(name).isEmpty())
+                        .findFirst()
+                        .or(() -> IntStream.range(1, names.size())
+                                .filter(index -> extraCount > Math.ceilDiv(60, periodMinutes)
+                                        && !isSuccessor(names.get(index - 1), names.get(index)))
+                                .mapToObj(names::get)
+                                .findFirst());
     }
 
     private static boolean isSuccessor(String previousName, String name) {
