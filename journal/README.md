@@ -23,6 +23,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Ranking a search's fits](rank.md)
 - [The variance of prediction intervals](interval-variance.md)
 - [Leads about fits, tried on real processes](estimator-leads.md)
+- [Suspected errors of the estimator, against an exact maximum and R](estimator-checks.md)
 
 ## Passes and kernels
 

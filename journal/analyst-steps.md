@@ -16,7 +16,7 @@ Each feature had been tested and timed alone, mostly on `arima_generate`. Nobody
 | With the checkout's `bin` first on the path, `bin/mvn` called itself forever | It skips itself |
 | Hourly features with harmonics of the day gave a holiday's forecast a sawtooth. Only the plot showed it | The manual's features are half-hourly, and holidays share them with weekends: MAPE 4.9% before, 3.6% after |
 
-Two remain. A merged or pooled fit takes no regressors and no logarithm. And a warning gives a gap's time in UTC, whatever the fit's zone.
+One remains: a merged or pooled fit takes no regressors and no logarithm.
 
 ## Times
 

@@ -111,7 +111,7 @@ What remains:
 
 - With 1% missing singly, an evaluation still takes about 1,000 ns a row. A third of each block is within a response of its end, where a pair costs `r`.
 - A seasonal MA coefficient beyond about 0.996 needs a seed of over 2^21 rows. Its scan takes 8 chunks a pass, so over 1,200 passes for an evaluation of 5,000 chunks.
-- The fallback to the row filter reads all rows on the driver, whatever their number.
+- The fallback to the row filter reads all rows on the driver [if the longest lag is above 139](bugs/estimator/seasonal-filter-on-one-thread.md).
 
 ## Memory
 

@@ -48,8 +48,8 @@ The 62 models of one run are within 3e-16 of `sequential --parallel-orders`, whi
 |---|---|---|
 | Over-differenced: `(2..5,2,1..3)` | 1.1 | 0.9 |
 | Over-differenced: `(0..3,1,0..2)` with `--shape NOISE`, up to 4 passes | | 3.4 to 4.6 |
-| `(2,0,1)(1,0,1)[48](../docs/0,1,1)[336]` | 6.1 | 0.9 to 1.8; after a correction, 1.6 to 2.5 |
-| `(0..2,0,0..1)(0..1,0,1)[48](../docs/0,1,1)[336]`, after it | 4.9 | 3.5 to 3.7 |
+| `(2,0,1)(1,0,1)[48](0,1,1)[336]` | 6.1 | 0.9 to 1.8; after a correction, 1.6 to 2.5 |
+| `(0..2,0,0..1)(0..1,0,1)[48](0,1,1)[336]`, after it | 4.9 | 3.5 to 3.7 |
 | `count(*) ... WHERE value <= 0` | 1.2 | 0.6 |
 | `arima_gaps`, after a search | 0.1 | |
 
@@ -156,7 +156,7 @@ The times of `arima_fit_each` are the call's duration times the workers, divided
 | `(0..3,1,0..2)` | 4,000 | 17.1, 14.5, 12.0 | 31 | 15 |
 | The same with 0.5% of days missing | 1,000 | 43, 37, 40 | 82 | 30 |
 | `(0..2,0,0..1)(0..1,1,1)[48]` | 1,000 | 40 | 63 | 30 |
-| `(0..2,0,0..1)(0..1,0,1)[48](../docs/0,1,1)[336]` | 1,000 | 128 | 150 | 60 |
+| `(0..2,0,0..1)(0..1,0,1)[48](0,1,1)[336]` | 1,000 | 128 | 150 | 60 |
 
 In its first call of a kind, a worker spends 5 to 17 s on compiling the estimator.
 

@@ -10,7 +10,10 @@
 A correlation of `sqrt(0.01 + 2 ln n / n)` gave one of 120 series of random spikes a period; 0.5 gave none of 360. Applying the threshold for spikes to the filled rows did not remove the week, and testing
 the day on segments of two days lost it in `gapsThatAreShortForTheDayKeepItsPeriod`.
 
-**Open.** Rows that are filled for the day can still show a day that the readings lack (`filledGapsGiveNoDay`). A weak period of 400 in two segments of 1,000 and 1,600 rows stays lost.
+Rows that are filled for the day repeat it, and so still showed a day that the readings lack (`filledGapsGiveNoDay`). On those rows, a difference with a filled row now counts as the mean, and the statistics come from the sample
+of the segments. That costs one more opening of the series.
+
+**Open.** A weak period of 400 in two segments of 1,000 and 1,600 rows stays lost.
 
 **Test.** `OrderSelectorTest.patternOfEverySeasonIsAPeriod`, `patternOfEverySeasonReplacesTheCalendarOfAShortSeries`, `jumpInALongGapGivesNoPeriod` and `filledGapsGiveNoWeek`.
 

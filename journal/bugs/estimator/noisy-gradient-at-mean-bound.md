@@ -40,3 +40,10 @@ likelihood is exact to 1e-15, and so rejected good steps whose gain the rounding
 Centering the gap solver on the values instead of the mean would remove the noise itself. It was not built, since it would change the solver's messages and leave the regressions as they are.
 
 On new seeds, 1,000 seasonal fits of 16,500 rows then differed by at most 1.3e-7, and 252 regressions of 3,000 and 16,500 rows by at most 8.9e-8. None failed.
+
+## Against an exact maximum
+
+A filter in double-double arithmetic [showed](../../estimator-checks.md) that such a ridge was up to 1.8e-5 from the maximum, for a seasonal order on a twice-integrated series. From estimator version 3, a run that ends on a ridge where the
+cancellation predicts the failure of doubles continues in the compensated row filter, under the limit on its work that a failed run has. That took up to 10 s instead of 0.5 s on 16,500 rows.
+
+**Test.** `MeanAtBoundTest.noisySeasonalRidgeContinuesInCompensatedArithmetic`. `noisyRidgeOfALongSeasonalRegressionDoesNotDependOnRounding` is beyond that limit, and is expected to fail.

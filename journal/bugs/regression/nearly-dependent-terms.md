@@ -22,7 +22,8 @@ I simulated 70 to 160 days with 3 or 4 annual harmonics, 7 orders, both methods 
 | After, 300 daily | 281 | 0 | 0 | 19 |
 | After, 40 half-hourly | 37 | 1 | 0 | 2 |
 
-That one had a coefficient of 0.001 standard errors, which was 2e-8 of one from the oracle's. Differencing a smooth term rounds it by that much, in the oracle too.
+That one had a coefficient of 0.001 standard errors, which was 2e-8 of one from the oracle's. Differencing a smooth term rounds it by that much, in the oracle too. So it stays open
+(`smallCoefficientOfDifferencedTermsMatchesTheSequentialFit`); the filter would have to difference the terms first, which changes a task's arithmetic.
 
 **Test.** `NearlyDependentTermsTest`, and `ModelFunctionsTest.fitsAnnualFourierTermsToAHundredDays`.
 

@@ -173,7 +173,8 @@ final class SeriesAssembler {
                 .map(SelectedChunk::statistics)
                 .reduce(ReadingStatistics.EMPTY, ReadingStatistics::append);
         if (request.checksRows()) {
-            statistics.check(options.onDuplicate(), columns);
+            statistics.check(
+                    options.onDuplicate(), columns.withZone(options.grid().getZoneOrUtc()));
         }
         KeyReader keys = new KeyReader(dispatcher, context, listUnalteredParts(chunks));
         return SeriesPlan.create(

@@ -1,5 +1,6 @@
 package io.arimadb.model.estimator;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
@@ -54,7 +55,12 @@ final class Likelihoods {
         long stateSize = ExpandedModel.getStateSize(order);
         boolean affordsFilter = series.getRowCount() <= MAX_FILTER_WORK / (stateSize * stateSize);
         return new LikelihoodIteration(
-                factory, transform, maxPrecision, affordsFilter ? Precision.COMPENSATED : maxPrecision, listener);
+                factory,
+                transform,
+                maxPrecision,
+                affordsFilter ? Precision.COMPENSATED : maxPrecision,
+                options.version().isAtLeast(EstimatorVersion.THIRD),
+                listener);
     }
 
     /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */

@@ -76,6 +76,7 @@ public final class LikelihoodIteration {
     private final ParameterTransform transform;
     private final Precision maxPrecision;
     private final Precision recoveryPrecision;
+    private final boolean recoversNoisyRidges;
 
     private int reportedPassCount;
     private int evaluationCount;
@@ -83,13 +84,16 @@ public final class LikelihoodIteration {
     /**
      * @param likelihoodFactory creates the evaluator, which reports its passes to the given listener
      * @param recoveryPrecision at least {@code maxPrecision}; continues a run that has failed
+     * @param recoversNoisyRidges whether it also continues one that has ended on a ridge where the values dwarf the residuals
      */
     public LikelihoodIteration(
             Function<PassListener, Likelihood> likelihoodFactory,
             ParameterTransform transform,
             Precision maxPrecision,
             Precision recoveryPrecision,
+            boolean recoversNoisyRidges,
             FitListener listener) {
+        this.recoversNoisyRidges = recoversNoisyRidges;
         this.maxPrecision = maxPrecision;
         this.recoveryPrecision = recoveryPrecision;
 
@@ -199,7 +203,11 @@ public final class LikelihoodIteration {
 
     /** Continues in a higher precision, if there is one, unless {@code result} is a maximum. */
     private Result raisePrecision(Result result) {
-        Precision nextPrecision = result.outcome == Outcome.FAILED ? recoveryPrecision : maxPrecision;
+        boolean needsRecovery = result.outcome == Outcome.FAILED
+                || (recoversNoisyRidges
+                        && RoundingCheck.predictsFailure(
+                                transform, result.sums.residualCount(), result.point, result.expansion.value()));
+        Precision nextPrecision = needsRecovery ? recoveryPrecision : maxPrecision;
         return result.outcome == Outcome.MAXIMUM || result.precision == nextPrecision
                 ? result
                 : iterate(

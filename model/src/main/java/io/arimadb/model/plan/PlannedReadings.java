@@ -38,7 +38,9 @@ public record PlannedReadings(Readings readings, SeriesPlan plan) {
     public static PlannedReadings create(
             Readings readings, RowOptions options, SeriesColumns columns, @Nullable TimeGrid modelGrid) {
         Readings.Selection selection = readings.select(options.firstKey(), options.lastKey(), options.onDuplicate());
-        selection.statistics().check(options.onDuplicate(), columns);
+        selection
+                .statistics()
+                .check(options.onDuplicate(), columns.withZone(options.grid().getZoneOrUtc()));
         Readings rows = selection.readings();
         KeySample.Reader keyReader = KeySample.Reader.ofKeys(rows.keys());
         SeriesPlan plan =

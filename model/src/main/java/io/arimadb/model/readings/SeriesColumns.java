@@ -1,8 +1,13 @@
 package io.arimadb.model.readings;
 
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongFunction;
 
 /**
@@ -17,6 +22,13 @@ public record SeriesColumns(
 
     public static final String WEEKDAYS_SUFFIX = ", Monday to Friday";
     public static final String HALF_MONTH = "half a month";
+
+    private static final DateTimeFormatter ZONED_FORMAT = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .appendLiteral(' ')
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .appendOffset("+HH:mm:ss", "+00")
+            .toFormatter(Locale.ROOT);
 
     private record Unit(String name, long micros) {}
 
@@ -50,8 +62,11 @@ public record SeriesColumns(
         return keyType == KeyType.TIMESTAMPTZ ? new SeriesColumns(keyType, keyFormatter, labelColumns, value) : this;
     }
 
+    /** Formats a time for a message, on the clock of {@link #zone}. */
     public String formatKey(long key) {
-        return keyFormatter.apply(key);
+        return zone.normalized().equals(ZoneOffset.UTC)
+                ? keyFormatter.apply(key)
+                : ZONED_FORMAT.format(Instant.EPOCH.plus(key, ChronoUnit.MICROS).atZone(zone));
     }
 
     /** Returns, for example, {@code 15 minutes}. */

@@ -42,6 +42,9 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     /** A solution and the evaluation of its errors share no recurrence. Their sums of squares must agree this closely. */
     private static final double MAX_RELATIVE_MISMATCH = 1e-8;
 
+    /** The rounding of the intercept has one sign in all rows. It has separated the two sums by 13 times its size, relative to the residuals. */
+    private static final double MISMATCH_PER_MEAN_ULP = 64;
+
     /** The tolerance of the regressors' coefficients. Two fits then end within 1e-6 of each other. */
     static final double MAX_RELATIVE_ERROR = 4e-7;
 
@@ -105,6 +108,9 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     private @Nullable CheckedSolution checked;
     private @Nullable ProfileDifferences differences;
     private double valueCancellation;
+
+    /** What rounding errors add to {@link #MAX_RELATIVE_MISMATCH} at the latest solution. */
+    private double roundingMismatch;
 
     /** @param evaluatorFactory creates the likelihood of a series of errors, which reports its own passes to {@code listener} */
     public ProfileLikelihood(
@@ -452,8 +458,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     }
 
     private boolean hasSumOfSquares(GramMatrix matrix, double sumOfSquares) {
-        return Math.abs(matrix.getSumOfSquares() / sumOfSquares - 1)
-                <= MAX_RELATIVE_MISMATCH + Math.ulp(1.0) * valueCancellation;
+        return Math.abs(matrix.getSumOfSquares() / sumOfSquares - 1) <= MAX_RELATIVE_MISMATCH + roundingMismatch;
     }
 
     private Optional<Solution> solveOnRows(double[] armaCoefficients) {
@@ -477,7 +482,12 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
             double deviation =
                     Math.sqrt(matrix.getSumOfSquares() / problem.series.rows().getRowCount());
             if (!(error > MAX_SOLUTION_ERROR * deviation && error < maxError)) {
-                valueCancellation = allowsRefinement && deviation > 0 ? matrix.computeCancellation(coefficients) : 0;
+                if (allowsRefinement && deviation > 0) {
+                    double mean = problem.pilot.model().hasMean() ? filterCoefficients[order.getCoefficientCount()] : 0;
+                    valueCancellation = matrix.computeCancellation(coefficients);
+                    roundingMismatch =
+                            Math.ulp(1.0) * (valueCancellation + MISMATCH_PER_MEAN_ULP * Math.abs(mean) / deviation);
+                }
                 return Optional.of(new Solution(armaCoefficients, matrix, coefficients));
             }
             maxError = error / 2;

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -107,7 +106,7 @@ public final class OrderSelector {
         Choice callWithSeries(Order order, Function<Input, Choice> action);
     }
 
-    private OrderSelector(Input input, Order fillOrder, FitOptions options) {
+    private OrderSelector(Input input, Order fillOrder, FitOptions options, boolean omitsFilledRows) {
         this.options = options;
         // Near ties would otherwise depend on the rounding errors of the cluster's chunks.
         ChunkedSeries rows = ReferenceSeries.of(input.rows);
@@ -119,8 +118,8 @@ public final class OrderSelector {
         omittedColumns = regression == null
                 ? Set.of()
                 : LeastSquares.findOmittedColumns(regression, options.getSpec(PLAIN_ORDER), options);
-        series =
-                new ScreenedSeries(regression == null ? rows : computeErrors(regression, fillOrder), options.version());
+        series = new ScreenedSeries(
+                regression == null ? rows : computeErrors(regression, fillOrder), options.version(), omitsFilledRows);
         calendarPeriods = Periods.listCalendarPeriods(
                 isThirdVersion() ? input.plan.getCalendar() : input.plan.grid(), rows.getRowCount());
         // A seasonal difference would remove the Fourier terms.
@@ -139,11 +138,11 @@ public final class OrderSelector {
             if (input.rows.getRowCount() < MIN_ROW_COUNT) {
                 return new Choice(List.of(), List.of(PLAIN_ORDER), false);
             }
-            OrderSelector selector = new OrderSelector(input, PLAIN_ORDER, options);
-            // A gap that ends a segment of a plain order can be short for a long season. Its fill repeats that season,
-            // and a jump inside
-            // it becomes data, so only the shortest period is tested on such rows, and only if no segment has enough of
-            // its seasons.
+            OrderSelector selector = new OrderSelector(input, PLAIN_ORDER, options, false);
+            // A gap that ends a segment of a plain order can be short for a long season. If no segment has enough
+            // seasons
+            // of the shortest period, the periods are tested across such gaps. Their fill repeats that season, so only
+            // differences of readings count.
             List<Integer> shortestPeriod =
                     selector.calendarPeriods.stream().limit(1).toList();
             hasUntestedPeriods.set(selector.series.hasLongGaps()
@@ -153,19 +152,19 @@ public final class OrderSelector {
                             > GapRule.of(PLAIN_ORDER).maxShortLength());
             return hasUntestedPeriods.get()
                     ? new Choice(shortestPeriod, List.of(), false)
-                    : selector.choosePeriodsAndOrders(List.of(), input.plan);
+                    : selector.choosePeriodsAndOrders(input.plan);
         });
         if (hasUntestedPeriods.get()) {
-            List<Integer> fillPeriods = choice.periods;
             choice = callWithSelector(
                     source,
                     options,
-                    fillPeriods,
-                    (selector, plan) -> selector.choosePeriodsAndOrders(fillPeriods, plan));
+                    choice.periods,
+                    true,
+                    selector -> new Choice(selector.choosePeriods(), List.of(), false));
         }
         List<Integer> periods = choice.periods;
         return choice.orders.isEmpty()
-                ? callWithSelector(source, options, periods, (selector, _) -> selector.chooseOrders(periods))
+                ? callWithSelector(source, options, periods, false, selector -> selector.chooseOrders(periods))
                 : choice;
     }
 
@@ -173,16 +172,17 @@ public final class OrderSelector {
             Source source,
             FitOptions options,
             List<Integer> fillPeriods,
-            BiFunction<OrderSelector, SeriesPlan, Choice> action) {
+            boolean omitsFilledRows,
+            Function<OrderSelector, Choice> action) {
         Order fillOrder = createTemplate(0, fillPeriods, NO_PERIOD);
         return source.callWithSeries(
-                fillOrder, input -> action.apply(new OrderSelector(input, fillOrder, options), input.plan));
+                fillOrder, input -> action.apply(new OrderSelector(input, fillOrder, options, omitsFilledRows)));
     }
 
-    /** Returns no orders if the gaps, which follow {@code fillPeriods}, must be filled again for the chosen periods. */
-    private Choice choosePeriodsAndOrders(List<Integer> fillPeriods, SeriesPlan plan) {
+    /** Returns no orders if the gaps must be filled again for the chosen periods. */
+    private Choice choosePeriodsAndOrders(SeriesPlan plan) {
         List<Integer> periods = choosePeriods();
-        return periods.equals(fillPeriods) || plan.statistics().missingCount() == 0
+        return periods.isEmpty() || plan.statistics().missingCount() == 0
                 ? chooseOrders(periods)
                 : new Choice(periods, List.of(), false);
     }

@@ -27,6 +27,7 @@ final class ScreenedSeries {
     private static final int ROUNDING_ULP_COUNT = 16;
 
     private final ChunkedSeries series;
+    private final boolean omitsFilledRows;
     private final boolean hasLongGaps;
     private final long rowCount;
     private final long segmentLength;
@@ -35,11 +36,15 @@ final class ScreenedSeries {
     /** @param autocovariances of the tapered segments, up to the second level of a summary */
     private record SegmentMoments(double mean, double magnitude, double[] autocovariances) {}
 
-    ScreenedSeries(ChunkedSeries series, EstimatorVersion version) {
+    /** @param omitsFilledRows whether a difference with a filled row counts as the mean, which allows only statistics of differences */
+    ScreenedSeries(ChunkedSeries series, EstimatorVersion version, boolean omitsFilledRows) {
+        this.omitsFilledRows = omitsFilledRows;
         this.series = series;
-        hasLongGaps = version.isAtLeast(EstimatorVersion.THIRD) && SegmentLengthTask.hasLongGap(series);
+        hasLongGaps =
+                omitsFilledRows || (version.isAtLeast(EstimatorVersion.THIRD) && SegmentLengthTask.hasLongGap(series));
         long[] lengths = hasLongGaps
-                ? SegmentSample.callWithSample(series, sample -> new long[] {sample.countRows(), sample.getMaxLength()})
+                ? SegmentSample.callWithSample(
+                        series, omitsFilledRows, sample -> new long[] {sample.countRows(), sample.getMaxLength()})
                 : new long[] {series.getRowCount(), series.getRowCount()};
         rowCount = lengths[0];
         segmentLength = lengths[1];
@@ -77,6 +82,7 @@ final class ScreenedSeries {
         return hasLongGaps
                 ? SegmentSample.callWithSample(
                         series,
+                        omitsFilledRows,
                         sample -> sample.computeDifferences(differencing).joinSegments(separatorLength))
                 : differencing.apply(series.readValues(0, (int) rowCount));
     }
@@ -114,7 +120,7 @@ final class ScreenedSeries {
      * multiples of {@code period}. It is large if a few pairs of rows make up the product.
      */
     double computeVarianceInflation(int d, int period) {
-        return SegmentSample.callWithSample(series, sample -> {
+        return SegmentSample.callWithSample(series, omitsFilledRows, sample -> {
             SegmentSample differences = sample.computeDifferences(Differencing.of(Order.of(0, d, 0)));
             double deviation = Math.sqrt(differences.sumProducts(1, UnaryOperator.identity())[0]);
             double[] products = differences.sumProducts(
@@ -130,7 +136,9 @@ final class ScreenedSeries {
     /** Returns {@link SegmentSample#computeSeasonCorrelation} of the differences. */
     double computeSeasonCorrelation(Differencing differencing, int period) {
         return SegmentSample.callWithSample(
-                series, sample -> sample.computeDifferences(differencing).computeSeasonCorrelation(period));
+                series,
+                omitsFilledRows,
+                sample -> sample.computeDifferences(differencing).computeSeasonCorrelation(period));
     }
 
     private <T> Optional<T> callWithMemory(int lagCount, Supplier<T> action) {
@@ -141,7 +149,7 @@ final class ScreenedSeries {
     private SegmentMoments getMoments(Differencing differencing) {
         return momentsByDifferencing.computeIfAbsent(
                 differencing,
-                _ -> SegmentSample.callWithSample(series, sample -> {
+                _ -> SegmentSample.callWithSample(series, omitsFilledRows, sample -> {
                     SegmentSample differences = sample.computeDifferences(differencing);
                     double[] products = differences.sumProducts(
                             Math.clamp(differences.getMaxLength(), 1, SeriesSummary.LEVELS.get(1) + 1),

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -28,15 +29,20 @@ record SegmentSample(List<double[]> segments) {
     /** A window as it is read, and the transforms of a segment. */
     private static final int BYTES_PER_WINDOW_ROW = 24 * Double.BYTES;
 
-    /** Applies {@code action} to the sample of {@code series}, which is not empty, while its memory is reserved. */
-    static <T> T callWithSample(ChunkedSeries series, Function<SegmentSample, T> action) {
+    /**
+     * Applies {@code action} to the sample of {@code series}, which is not empty, while its memory is reserved.
+     *
+     * @param omitsFilledRows whether the filled rows of short gaps are NaN
+     */
+    static <T> T callWithSample(ChunkedSeries series, boolean omitsFilledRows, Function<SegmentSample, T> action) {
         long rowCount = series.getRowCount();
         long byteCount = BYTES_PER_ROW * Math.min(rowCount, MAX_ROW_COUNT)
                 + BYTES_PER_WINDOW_ROW * Math.min(rowCount, WINDOW_LENGTH);
-        return series.callWithMemory("the choice of orders", byteCount, () -> action.apply(readSample(series)));
+        return series.callWithMemory(
+                "the choice of orders", byteCount, () -> action.apply(readSample(series, omitsFilledRows)));
     }
 
-    private static SegmentSample readSample(ChunkedSeries series) {
+    private static SegmentSample readSample(ChunkedSeries series, boolean omitsFilledRows) {
         long rowCount = series.getRowCount();
         long windowCount = Math.ceilDiv(Math.min(rowCount, MAX_ROW_COUNT), WINDOW_LENGTH);
         List<double[]> segments = new ArrayList<>();
@@ -47,7 +53,11 @@ record SegmentSample(List<double[]> segments) {
             for (int row = 0, start = 0; row <= length; row++) {
                 if (row == length || (row < rows.mask().length && rows.mask()[row] == RowMask.LONG_GAP)) {
                     if (row > start) {
-                        segments.add(Arrays.copyOfRange(rows.values(), start, row));
+                        double[] segment = Arrays.copyOfRange(rows.values(), start, row);
+                        for (int i = 0; omitsFilledRows && i < segment.length; i++) {
+                            segment[i] = rows.isReading(start + i) ? segment[i] : Double.NaN;
+                        }
+                        segments.add(segment);
                     }
                     start = row + 1;
                 }
@@ -56,12 +66,16 @@ record SegmentSample(List<double[]> segments) {
         return new SegmentSample(segments);
     }
 
-    /** Omits the segments that have no difference. */
+    /** Omits the segments that have no difference. A difference with a NaN becomes the mean of the others. */
     SegmentSample computeDifferences(Differencing differencing) {
-        return new SegmentSample(segments.stream()
+        SegmentSample differences = new SegmentSample(segments.stream()
                 .filter(segment -> segment.length > differencing.getLag())
                 .map(segment -> differencing.apply(segment.clone()))
                 .toList());
+        double mean = differences.computeMean();
+        differences.segments.forEach(
+                segment -> Arrays.setAll(segment, row -> Double.isNaN(segment[row]) ? mean : segment[row]));
+        return differences;
     }
 
     int countRows() {
@@ -73,15 +87,15 @@ record SegmentSample(List<double[]> segments) {
     }
 
     double computeMean() {
-        return segments.stream().flatMapToDouble(Arrays::stream).average().orElse(0);
+        return streamValues().average().orElse(0);
     }
 
     double findMagnitude() {
-        return segments.stream()
-                .flatMapToDouble(Arrays::stream)
-                .map(Math::abs)
-                .max()
-                .orElse(0);
+        return streamValues().map(Math::abs).max().orElse(0);
+    }
+
+    private DoubleStream streamValues() {
+        return segments.stream().flatMapToDouble(Arrays::stream).filter(value -> !Double.isNaN(value));
     }
 
     /** Returns the lagged products within the segments, which are centered on their common mean and then given to {@code transform}. */

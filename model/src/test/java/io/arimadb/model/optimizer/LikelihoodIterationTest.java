@@ -52,7 +52,7 @@ class LikelihoodIterationTest {
                 .toList();
 
         Result result = new LikelihoodIteration(
-                        _ -> likelihood, TRANSFORM, Precision.DOUBLE, Precision.COMPENSATED, FitListener.NONE)
+                        _ -> likelihood, TRANSFORM, Precision.DOUBLE, Precision.COMPENSATED, false, FitListener.NONE)
                 .maximize(new double[2], null, false);
 
         assertThat(result.outcome()).isEqualTo(Outcome.MAXIMUM);
@@ -65,7 +65,12 @@ class LikelihoodIterationTest {
                 .map(coefficients -> evaluate(coefficients, precision, precision == Precision.DOUBLE ? mismatch : 0))
                 .toList();
         return new LikelihoodIteration(
-                        _ -> likelihood, TRANSFORM, Precision.COMPENSATED, Precision.COMPENSATED, FitListener.NONE)
+                        _ -> likelihood,
+                        TRANSFORM,
+                        Precision.COMPENSATED,
+                        Precision.COMPENSATED,
+                        false,
+                        FitListener.NONE)
                 .maximize(new double[2], null, false);
     }
 

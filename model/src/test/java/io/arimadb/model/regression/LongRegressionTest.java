@@ -266,7 +266,7 @@ class LongRegressionTest {
         ParameterTransform transform =
                 new SummaryLevels(series.getErrors(pilot.coefficients(), order), model.getSpec()).getTransform();
         LikelihoodIteration.Result end = new LikelihoodIteration(
-                        _ -> profile, transform, Precision.DOUBLE, Precision.DOUBLE, FitListener.NONE)
+                        _ -> profile, transform, Precision.DOUBLE, Precision.DOUBLE, false, FitListener.NONE)
                 .maximize(new double[transform.getDimension()], null, false);
         long count = model.sums().observationCount();
         FitSums sums = new FitSums(

@@ -14,8 +14,10 @@ import java.util.stream.IntStream;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.QRDecomposition;
 import org.hipparchus.linear.RealMatrix;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares annual terms on 100 days with an orthonormal basis of the same terms and the constant. */
 class NearlyDependentTermsTest {
@@ -60,6 +62,23 @@ class NearlyDependentTermsTest {
                 Arrays.copyOf(model.standardErrors(), coefficients.length - 1),
                 Arrays.copyOf(expected.standardErrors(), coefficients.length - 1),
                 0.01);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the filter rounds the undifferenced terms", withExceptions = AssertionError.class)
+    void smallCoefficientOfDifferencedTermsMatchesTheSequentialFit() {
+        RegressionCase data = new RegressionCase(
+                TestSeries.integrateValues(TestSeries.simulateArma(5760, 5, List.of(0.8), List.of())),
+                List.of(),
+                new RegressionSpec(
+                        Transform.NONE, List.of(), null, FourierTerms.parse("17532:4"), RegressionSpec.Method.JOINT));
+        FitOptions options = FitOptions.DEFAULT.withIncludeMean(true);
+
+        assertRelativelyClose(
+                "coefficients",
+                RegressionCase.listCoefficients(data.fitChunked("(2,1,0)", options, 3)),
+                RegressionCase.listCoefficients(data.fitSequentially("(2,1,0)", options)),
+                TOLERANCE);
     }
 
     /** Omits the first column of {@code terms}, which is constant. */

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderSelectorTest {
     private static final RowOptions ROW_OPTIONS =
@@ -227,7 +226,6 @@ class OrderSelectorTest {
     }
 
     @Test
-    @ExpectedToFail("the day is tested on rows whose fill repeats it, if no segment has three days")
     void filledGapsGiveNoDay() {
         double[] values = TestSeries.simulateArma(9000, 10, List.of(0.7), List.of());
         Arrays.setAll(values, row -> row % 800 >= 500 ? Double.NaN : values[row]);

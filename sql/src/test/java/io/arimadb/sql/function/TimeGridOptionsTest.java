@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code time_zone}, {@code time_interval} and {@code time_origin}. The time of a test's row is an expression in its index {@code i}. */
 class TimeGridOptionsTest extends SqlTestBase {
@@ -144,7 +143,6 @@ class TimeGridOptionsTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the time of a gap is formatted in UTC", withExceptions = AssertionError.class)
     void namesAGapOnTheClockOfTheTimeZone() throws SQLException {
         execute(
                 "CREATE TABLE u AS SELECT timestamptz '2024-01-01 00:00+11' + i * interval '1 hour' AS ts, sin(i * i) AS value FROM generate_series(0, 199) i WHERE i <> 100");
@@ -153,7 +151,7 @@ class TimeGridOptionsTest extends SqlTestBase {
                         queryRows(
                                 "SELECT error FROM arima_fit('u', 'value', '(1,0,0)', on_gap => 'error', time_zone => 'Australia/Melbourne')"))
                 .singleElement(STRING)
-                .contains("gap after time 2024-01-05 03:00");
+                .contains("gap after time 2024-01-05 03:00:00+11 ");
     }
 
     private void createTable(int rowCount, String timeExpression) throws SQLException {

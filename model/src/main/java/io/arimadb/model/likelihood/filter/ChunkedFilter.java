@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 
 /**
- * Evaluates the likelihood of a plain order on all chunks at once. It returns the sums of a pass whose boundaries were checked,
+ * Evaluates a likelihood on all chunks at once. Seasonal orders use it only where the gap solver is inaccurate. It returns the sums of a pass whose boundaries were checked,
  * so they equal those of {@link SequentialFilter} up to the mismatch that they report. A candidate takes the first of these that
  * passes its check: seeds from an overlap, a scan in doubles, and a scan in compensated arithmetic.
  */
@@ -48,6 +48,12 @@ public final class ChunkedFilter implements Likelihood {
     private static final int MIN_CHUNK_ROWS_PER_SPREAD_HISTORY_ROW = 8;
 
     private static final int MAX_NEGLIGIBLE_HISTORY_ROW_COUNT = 1 << 16;
+
+    /** Those of two rounds. */
+    private static final int SCAN_PASS_COUNT = 4;
+
+    /** About what the driver holds for each chunk of a {@link ChunkScan}. */
+    private static final int SCAN_DOUBLES_PER_MATRIX_ELEMENT = 54;
 
     private final ChunkedSeries series;
     private final LikelihoodSpec spec;
@@ -101,6 +107,13 @@ public final class ChunkedFilter implements Likelihood {
     /** Returns whether the chunks with few missing rows are solved as least-squares problems. */
     public static boolean hasSparseSolver(Order order, FitOptions options) {
         return !order.isSeasonal() && SparseBatch.supportsShape(FilterShape.of(order));
+    }
+
+    /** Returns whether a scan of {@code series} is faster than one thread, and needs less memory than its values have. */
+    public static boolean savesTime(ChunkedSeries series, Order order) {
+        long size = FilterShape.of(order).getSize();
+        return series.getChunkCount() > SCAN_PASS_COUNT
+                && series.getRowCount() / series.getChunkCount() >= SCAN_DOUBLES_PER_MATRIX_ELEMENT * size * size;
     }
 
     /** Returns the sums if seeds give them in doubles. {@code passRunner} returns the total sums of a task. */

@@ -1,6 +1,5 @@
 package io.arimadb.model.likelihood.filter;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import com.google.common.collect.Streams;
@@ -60,7 +59,6 @@ public record FilterTask(
     }
 
     public FilterTask {
-        checkArgument(!spec.order().isSeasonal(), "the row filter cannot chunk the seasonal order %s", spec.order());
         candidates = List.copyOf(candidates);
     }
 

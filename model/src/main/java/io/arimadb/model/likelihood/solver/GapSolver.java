@@ -11,8 +11,10 @@ import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.Neighborhood;
+import io.arimadb.model.likelihood.filter.ChunkedFilter;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * the longest lag, it costs a multiple of {@code r^2} for each missing reading, where a row filter costs that for each row.
  *
  * <p>The solver works in doubles, and estimates its own rounding error. If that is too large, or if the caller asks for compensated
- * arithmetic, the sums are those of the {@link SequentialFilter}.
+ * arithmetic, the sums are those of the row filter. From estimator version 3, that runs on the chunks of a long series.
  */
 public final class GapSolver implements Likelihood {
     /**
@@ -42,12 +44,18 @@ public final class GapSolver implements Likelihood {
     private final LikelihoodSpec spec;
     private final Function<double[], SolverResult> solver;
     private final @Nullable ChunkedSolver chunkedSolver;
+    private final Likelihood rowFilter;
+    private final EstimatorVersion version;
 
     private GapSolver(
             ChunkedSeries series,
             LikelihoodSpec spec,
             Function<double[], SolverResult> solver,
-            @Nullable ChunkedSolver chunkedSolver) {
+            @Nullable ChunkedSolver chunkedSolver,
+            Likelihood rowFilter,
+            EstimatorVersion version) {
+        this.rowFilter = rowFilter;
+        this.version = version;
         this.series = series;
         this.spec = spec;
         this.solver = solver;
@@ -62,7 +70,9 @@ public final class GapSolver implements Likelihood {
                 spec,
                 coefficients ->
                         RangeEvaluation.evaluateSeries(series, spec, lags, coefficients, new StageSolver(), version),
-                null);
+                null,
+                new SequentialFilter(series, spec),
+                version);
     }
 
     /** Returns a likelihood that runs {@link GapSolverTask}s on the chunks. */
@@ -73,7 +83,15 @@ public final class GapSolver implements Likelihood {
             FitOptions options,
             PassListener listener) {
         ChunkedSolver solver = new ChunkedSolver(series, spec, lags, options, listener);
-        return new GapSolver(series, spec, solver::evaluate, solver);
+        Likelihood rowFilter =
+                allowsChunkedFilter(series, options.version()) && ChunkedFilter.savesTime(series, spec.order())
+                        ? new ChunkedFilter(series, spec, options, listener)
+                        : new SequentialFilter(series, spec);
+        return new GapSolver(series, spec, solver::evaluate, solver, rowFilter, options.version());
+    }
+
+    private static boolean allowsChunkedFilter(ChunkedSeries series, EstimatorVersion version) {
+        return version.isAtLeast(EstimatorVersion.THIRD) && series.getRowCount() > ChunkBoundaries.DEFAULT_CHUNK_ROWS;
     }
 
     @Override
@@ -96,13 +114,17 @@ public final class GapSolver implements Likelihood {
 
     private LikelihoodSums evaluateCandidate(DD[] coefficients, Precision minPrecision) {
         double[] rounded = DoubleDoubles.getHighParts(coefficients);
-        if (minPrecision == Precision.DOUBLE && hasBoundedResponse(rounded)) {
+        boolean isBounded = hasBoundedResponse(rounded);
+        if (minPrecision == Precision.DOUBLE && isBounded) {
             SolverResult result = solver.apply(rounded);
             if (result.isAccurate()) {
                 return result.sums();
             }
         }
-        return new SequentialFilter(series, spec).evaluate(coefficients, minPrecision);
+        // At a repeated root, the filters in doubles differ by 1e-7 between chunkings.
+        return rowFilter.evaluate(
+                coefficients,
+                !isBounded && allowsChunkedFilter(series, version) ? Precision.COMPENSATED : minPrecision);
     }
 
     private boolean hasBoundedResponse(double[] coefficients) {

@@ -11,8 +11,10 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.Neighborhood;
+import io.arimadb.model.likelihood.filter.ChunkedFilter;
 import io.arimadb.model.likelihood.filter.FilterCase;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.GapRule;
@@ -85,6 +87,39 @@ class GapSolverTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listModels")
+    void rowFilterOnChunksMatchesTheSequentialOne(String order, String coefficients) {
+        FilterCase testCase = FilterCase.simulate(order, coefficients, 1500).withMixedGaps();
+        ChunkedFilter filter = new ChunkedFilter(
+                LocalSeries.of(testCase.getRows(), 7), testCase.spec(), FitOptions.DEFAULT, PassListener.NONE);
+
+        assertSumsMatch(
+                filter.evaluate(testCase.getPreciseCoefficients(), Precision.COMPENSATED),
+                runFilter(testCase),
+                TOLERANCE);
+    }
+
+    /** The sequential filter reports no pass. */
+    @Test
+    void repeatedMaRootOfALongSeriesRunsOnTheChunks() {
+        FilterCase testCase = FilterCase.simulate(
+                        "(0,1,1)(0,1,1)[4]", "-0.9999 -0.9999", ChunkBoundaries.DEFAULT_CHUNK_ROWS + 1000)
+                .withGaps(1e-4, 1);
+        List<Double> passSums = new ArrayList<>();
+
+        LikelihoodSums sums = GapSolver.createChunked(
+                        LocalSeries.of(testCase.getRows(), 5),
+                        testCase.spec(),
+                        UndeterminedLags.NONE,
+                        FitOptions.DEFAULT,
+                        (sumOfSquares, _) -> passSums.add(sumOfSquares))
+                .evaluate(testCase.coefficients());
+
+        assertThat(passSums).contains(sums.sse().hi());
+        assertSumsMatch(sums, runFilter(testCase), TOLERANCE);
     }
 
     @Test
