@@ -21,7 +21,7 @@ A *generation* is a Raft group, named by the log index of the record that create
 
 1. `ChangePlanner` asks each process of the list who it is, and notes its boot id.
 2. The record commits in the old generation. The state then stops: later entries have no effect, and their senders repeat them in the new generation.
-3. `StartCondition` waits until the record is confirmed, and until a majority of the smaller set has it among the members that stay.
+3. `StartCondition` waits until the record is confirmed, and until a majority of the smaller set has it among the new set. If a member that stays does not answer, the [new ones receive it](bugs/catalog/crash-during-change.md).
 4. The set then spreads between all coordinators, and to the workers on their heartbeat streams. A member saves it, reduces its log to a snapshot of the start, and
    opens a new `RaftNode`. The start counts as a witnessed commit, so no log without it is elected.
 
@@ -41,11 +41,8 @@ A *generation* is a Raft group, named by the log index of the record that create
 It adds crashes, partitions of coordinators and workers, one empty or old disk at a time, and changes. Every read must include all confirmed commits, and the cluster must serve
 again once the faults end. 3,000 seeds passed, with 8,604 changes, 10,737 bad disks and 209,345 reads; two ended in the documented report of a rollback, after an old disk had undone an
 unconfirmed commit. Without the witness survey, the copies of step 3 or the boot ids, some seeds fail; without the repeated read, none did, so that rule rests on reasoning.
-An earlier schedule found that a new coordinator which restarts before step 4 counts as an empty disk until it has caught up, so another bad disk in that time needs `recover`.
 Ratis itself, the files of a log and the threads are covered only by `CoordinatorChangeTest` and `CoordinatorCountTest`.
 
 ## Limits
 
-Ids stay dense, so a cluster shrinks by its last coordinators. If a member that must have the record fails between the checks and step 3, the cluster waits for it, although a majority
-of either set may be up: starting with fewer copies would let one lost disk lose the catalog. With five members `disk-history` exceeds a sector, so a power loss while a full disk
-forces its overwrite can corrupt it, and that coordinator then catches up as an outdated one.
+Ids stay dense, so a cluster shrinks by its last coordinators.

@@ -27,6 +27,39 @@ Using `version` instead would have treated every move to a new address alike.
 While a coordinator is down, a commit needs running workers in two zones, where any W used to do. `WitnessQuorumsTest` checks the intersection for every set of witnesses in 300
 random histories of joins, removals and changed zones. `ZoneLossTest` runs Raft with a lost zone, a restart and an old disk.
 
-That is weaker than the promise for a cluster without zones, and no fixed rule has both properties. If the workers of zone A alone could confirm a commit, a survey without A could miss it, so
-a coordinator that restarts during the loss of A could not vote. A record that switches the rule while two zones are down would itself need the second zone to be confirmed. The rule stays,
-since one lost zone and a restart is likelier than two zones of workers that are lost while two coordinators are not.
+## No rule has all three properties
+
+1. While one coordinator is down, the workers of one zone A confirm a commit. That is the promise of progress up to release 0.5.2.
+2. While zone A and its coordinator are down, the other two coordinators can restart.
+3. One old disk loses no acknowledged commit.
+
+Let coordinators a and b acknowledge a commit by 1, while c and the other zones' workers are down. Then zone A goes down, b returns with a disk from before the commit, and c and its workers return.
+No running node has a trace of the commit, so their state is that of a power loss from which zone A has not returned. By 2 they serve, against 3. The argument uses nothing of the rule, so it also holds for
+one that changes with the log.
+
+Clusters without a dominant zone keep 2 and 3, since a lost zone and a restart are likelier than two zones of workers that are lost while two coordinators are not.
+
+## A dominant zone
+
+With zones of 3, 1 and 1 workers, W is 3, and the rule above had neither 1 nor the commits of P8: the two workers outside the large zone were too few. A zone is *dominant* if fewer than W workers are outside it.
+
+| Further quorums | Without the dominant zone | With only that zone |
+|---|---|---|
+| None | No commit | No commit |
+| All workers outside it | Commits and restarts | No commit |
+| **Those, and any W workers** | Commits, no restart | Commits, no restart |
+
+The last row was chosen. Losing the workers outside such a zone is within P7, and a restart without the zone had only allowed reads before.
+
+**Intersection.** A survey is complete only if its missing workers are no quorum, by the same predicate (`isDominantZoneQuorum`), so it has an answer from every quorum of its own log.
+It remains to show that a commit's witnesses are a quorum in each log from the last confirmed commit on:
+
+- Every earlier quorum is still one, so the earlier argument holds for it.
+- Such a log has a prefix of the workers' ids, and each prefix is checked.
+- It may have any of the workers that were removed since, and these count as missing. "All outside one zone" then holds for each subset of them. Dominance is tested with the most workers outside and the least W, and the
+  count with the greatest W.
+- It may have a worker in an unknown former zone. The new quorums do not apply then.
+- It must have cluster version 3, or its survey, or that of release 0.6.0, has only the earlier quorums. `ConfirmedCommit` carries the version, and the new quorums apply once the raise is confirmed.
+
+`recover` likewise needs an answer from outside a dominant zone. `WitnessQuorumsTest` checks every set of witnesses in 360 further histories. `CatalogSimulationTest` has such zones, and loses a commit
+if the survey ignores the new quorums.

@@ -54,4 +54,15 @@ Each figure is one run on a loaded machine.
 
 **Tests.** The last four of `CatchUpTest`, `TransferWindowTest` and `SnapshotBatcherTest`.
 
-**What remains.** The leader still purges its log at each new snapshot. A transfer that takes longer than 10,000 records is followed by another.
+## One snapshot after another
+
+Inferred by a model that reviewed the fix, and then shown on real processes: a catalog of 2.6 MB, a link of 100 KB/s, and a snapshot every 300 records instead of 10,000. Beside one writer, the follower
+installed five snapshots in 180 s and never caught up. This needs a majority without that follower, since the log does not grow otherwise.
+
+**Cause.** Each new snapshot purged the entries after the one in transfer.
+
+**Fix.** The count of records starts no snapshot while a follower receives one or lacks committed entries. The limit on the log's bytes still does. The same follower then caught up in 38 s, with one snapshot.
+
+**Tests.** `StoredLogTest.snapshotWaitsForAFollowerThatIsCatchingUp`, `FollowerLinkTest.followerCatchesUpWhileItAnswersAndLacksCommits`.
+
+**Cost.** Meanwhile the leader's log can reach 16 MiB or the size of its snapshot, which a restart replays.

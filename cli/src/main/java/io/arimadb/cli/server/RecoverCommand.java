@@ -86,8 +86,7 @@ public final class RecoverCommand implements Callable<Integer> {
             WorkerSurvey survey = surveyor.surveyWorkers(
                     workerAddresses.stream().map(NodeAddress::parse).toList());
             List<CatalogState> candidates = UncommittedTail.listCandidates(
-                    states,
-                    acceptsWorkerLoss ? survey.acceptWorkerLoss(states.getLast().getReplicationFactor()) : survey);
+                    states, acceptsWorkerLoss ? survey.acceptWorkerLoss(states.getLast()) : survey);
             CatalogState survivor =
                     lastIndex == null ? candidates.getFirst() : UncommittedTail.selectCandidate(candidates, lastIndex);
             CatalogState recovered = CatalogRecovery.repeatRaise(

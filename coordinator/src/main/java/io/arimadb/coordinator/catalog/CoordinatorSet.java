@@ -23,7 +23,7 @@ public record CoordinatorSet(List<Member> members, CatalogPosition start, int la
     /**
      * One coordinator.
      *
-     * @param bootId that of the process which answered before the change, or 0. It cannot have forgotten anything of this generation.
+     * @param bootId that of the last process which answered before this or an earlier change, or 0. It cannot have forgotten anything of this generation.
      * @param firstGeneration the generation in which this machine took the id, or {@link #NEW} in a command
      */
     public record Member(Peer peer, long bootId, long firstGeneration) {
@@ -60,7 +60,7 @@ public record CoordinatorSet(List<Member> members, CatalogPosition start, int la
         return message.build();
     }
 
-    /** Returns how many of the coordinators that stay must have the start on disk before it is used: a majority of the smaller set. */
+    /** Returns how many members must have the start on disk before it is used: a majority of the smaller set. */
     public static int getRequiredCopyCount(int previousSize, int nextSize) {
         return Math.min(previousSize, nextSize) / 2 + 1;
     }

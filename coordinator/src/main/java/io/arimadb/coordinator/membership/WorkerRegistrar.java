@@ -47,7 +47,11 @@ record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory d
             // The version may have been raised since the read.
             range.checkSupport(workerName, catalog.getLocalState().getClusterVersion());
         }
-        return response;
+        return catalog.isSurveyed()
+                ? response.toBuilder()
+                        .setCatalogPosition(state.getLineage().position())
+                        .build()
+                : response;
     }
 
     private JoinClusterResponse assignIdentity(CatalogState state, JoinClusterRequest request) {

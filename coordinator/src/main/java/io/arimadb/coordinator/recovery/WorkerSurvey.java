@@ -1,10 +1,14 @@
 package io.arimadb.coordinator.recovery;
 
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Lineage;
+import io.arimadb.coordinator.catalog.WorkerEntry;
+import io.arimadb.coordinator.catalog.raft.witness.WitnessQuorums;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.storage.BlockId;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What the workers hold and have seen. {@link WorkerSurveyor} collects it.
@@ -22,8 +26,8 @@ public record WorkerSurvey(
         List<String> failures) {
 
     /** Returns the survey that holds if the workers without an answer have lost their blocks. Without a quorum, their positions are still missing. */
-    public WorkerSurvey acceptWorkerLoss(int replicationFactor) {
-        return hasQuorum(replicationFactor)
+    public WorkerSurvey acceptWorkerLoss(CatalogState state) {
+        return hasQuorum(state)
                 ? new WorkerSurvey(latestPosition, lineage, workerIds, storedBlockIds, List.of())
                 : this;
     }
@@ -34,11 +38,17 @@ public record WorkerSurvey(
     }
 
     /** Returns whether too few workers gave no answer to have witnessed a commit, or to hold all replicas of a block. */
-    boolean hasQuorum(int replicationFactor) {
+    boolean hasQuorum(CatalogState state) {
         // A worker with an emptied disk answers with id 0, and its former id is among the failures.
         int answerCount = workerIds.size() - (workerIds.contains(0) ? 1 : 0);
+        Set<Integer> missingIds = state.getWorkers().stream()
+                .map(WorkerEntry::id)
+                .filter(id -> !workerIds.contains(id))
+                .collect(Collectors.toSet());
         return isComplete()
-                || failures.size() < Math.min(replicationFactor, Math.ceilDiv(answerCount + failures.size(), 2));
+                || (failures.size()
+                                < Math.min(state.getReplicationFactor(), Math.ceilDiv(answerCount + failures.size(), 2))
+                        && !new WitnessQuorums(false).coversOtherZones(state, missingIds));
     }
 
     /** Returns whether the workers know that the record at {@code position} was committed. */

@@ -102,7 +102,7 @@ public final class WorkerSurveyor implements AutoCloseable {
                 TaskGroup.mapConcurrently(List.copyOf(answers.keySet()), address -> savePosition(address, position));
         return !results.isEmpty()
                 && !results.contains(false)
-                && survey.hasQuorum(state.getReplicationFactor())
+                && survey.hasQuorum(state)
                 && new WitnessQuorums(false).spansZones(state, survey.workerIds());
     }
 

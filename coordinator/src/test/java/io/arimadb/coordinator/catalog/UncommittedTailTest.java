@@ -159,7 +159,7 @@ class UncommittedTailTest {
                 List.of("worker 2"));
 
         assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isTrue();
-        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(2)))
+        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(states.getLast())))
                 .containsExactly(states.getFirst());
     }
 

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.server.Health;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.DiskMonitor;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.StoredDiskHistory;
@@ -38,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("process")
 class DiskStallTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final int ELECTION_TIMEOUT_FACTOR = 3;
     private static final MessageFile<StoredDiskHistory> HISTORY_FORMAT =
             new MessageFile<>(0x41524448, Integer.MAX_VALUE, StoredDiskHistory.parser());
 
@@ -51,7 +54,10 @@ class DiskStallTest {
         cluster = ProcessCluster.start(new ClusterOptions(0, 3, 2, 2, null), new TestLaunchSettings() {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
-                return disks.getJavaOptions(node);
+                return ImmutableList.<String>builder()
+                        .addAll(disks.getJavaOptions(node))
+                        .add("-Darimadb.electionTimeoutFactor=" + ELECTION_TIMEOUT_FACTOR)
+                        .build();
             }
         });
     }
@@ -95,6 +101,8 @@ class DiskStallTest {
             runSql(cluster, leaderId, "CREATE TABLE during_follower_stall (ts bigint)");
             await().atMost(TIMEOUT)
                     .until(() -> nodes.stream().allMatch(node -> getHealth(node).startsWith("disk stalled")));
+            // The stall lasts five election timeouts in all.
+            Blocking.sleep(DiskMonitor.STALL_TIMEOUT.multipliedBy(ELECTION_TIMEOUT_FACTOR - 1));
         }
 
         await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));

@@ -17,16 +17,23 @@ import io.arimadb.rpc.proto.WitnessServiceGrpc;
 import io.arimadb.rpc.proto.WitnessSummary;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
  * Remembers how far the catalog has progressed, so that coordinators whose disks were rolled back learn it from this
- * worker. A thread of its own saves the position, since a slow disk must not delay heartbeats.
+ * worker. A thread of its own saves the position, since a slow disk must not delay heartbeats. The position's file holds its own creation
+ * time, which reveals a directory that was restored from a copy of its files.
  */
 public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplBase implements AutoCloseable {
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
@@ -35,6 +42,11 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
 
     private static final MessageFile<CatalogSummary> SUMMARY_FORMAT =
             new MessageFile<>(0x41525753, 1, CatalogSummary.parser());
+
+    private static final long UNKNOWN_CREATION_MICROS = 0;
+
+    /** No file has it, so a copy stays one across restarts. */
+    private static final long CREATION_MICROS_OF_COPY = -1;
 
     private final Path file;
     private final Path summaryFile;
@@ -45,6 +57,12 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     private final Object fileLock = new Object();
     private volatile CatalogPosition latestPosition;
     private volatile CatalogSummary latestSummary;
+    private volatile boolean isCopy;
+
+    /** Guarded by {@link #fileLock}, as is {@link #savedCreationMicros}. */
+    private long creationMicros;
+
+    private long savedCreationMicros;
 
     /** Guarded by {@link #fileLock}. */
     private CatalogPosition savedPosition;
@@ -56,8 +74,16 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
         this.workerId = workerId;
         this.clusterId = clusterId;
         file = dataDirectory.resolve("catalog-position");
-        savedPosition = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file))
-                .map(position -> position.toBuilder()
+        Optional<CatalogPosition> stored = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file));
+        if (stored.isPresent()) {
+            ByteString padding = stored.get().getPadding();
+            savedCreationMicros = padding.size() < Long.BYTES
+                    ? UNKNOWN_CREATION_MICROS
+                    : padding.asReadOnlyByteBuffer().getLong();
+            creationMicros = readCreationMicros(file);
+            isCopy = savedCreationMicros != UNKNOWN_CREATION_MICROS && savedCreationMicros != creationMicros;
+        }
+        savedPosition = stored.map(position -> position.toBuilder()
                         .setClusterId(position.getClusterId().isEmpty() ? clusterId.get() : position.getClusterId())
                         .clearPadding()
                         .build())
@@ -78,6 +104,17 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
         if (CatalogPositions.isAfter(position, latestPosition)) {
             latestPosition = position;
         }
+    }
+
+    /** Returns whether this worker may have saved a later position than it has, in the file of which its own is a copy. */
+    boolean isCopy() {
+        return isCopy;
+    }
+
+    /** {@code position} covers every commit that was acknowledged before this process started. */
+    void recordCurrentPosition(CatalogPosition position) {
+        recordPosition(position);
+        isCopy = false;
     }
 
     synchronized void recordLineage(StoredCatalog.Lineage lineage) {
@@ -106,7 +143,11 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
 
     @Override
     public void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
-        RpcCalls.respond(observer, this::getLatestPosition);
+        // The flag is read before the position, which recordCurrentPosition writes first.
+        boolean isFromCopy = isCopy;
+        RpcCalls.respond(
+                observer,
+                () -> latestPosition.toBuilder().setIsFromCopy(isFromCopy).build());
     }
 
     @Override
@@ -193,9 +234,11 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     @CanIgnoreReturnValue
     private CatalogPosition saveAtLeast(CatalogPosition required) throws IOException {
         synchronized (fileLock) {
-            if (CatalogPositions.isAfter(required, savedPosition)) {
+            boolean isFromCopy = isCopy;
+            if (CatalogPositions.isAfter(required, savedPosition)
+                    || (!isFromCopy && savedCreationMicros != creationMicros)) {
                 CatalogPosition position = latestPosition;
-                writePosition(position);
+                writePosition(position, isFromCopy);
                 savedPosition = position;
             }
             return savedPosition;
@@ -203,13 +246,14 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     }
 
     /** Overwrites the file in place, since on a full disk the DROP that frees space must be witnessed too. */
-    private void writePosition(CatalogPosition position) throws IOException {
+    private void writePosition(CatalogPosition position, boolean isFromCopy) throws IOException {
         CatalogPosition padded = addPadding(position, PADDED_POSITION_BYTES - position.getSerializedSize());
         long fileBytes = file.toFile().length();
         if (fileBytes != MessageFile.getFileSize(padded)) {
             try {
-                CatalogPositions.FILE_FORMAT.replaceFile(file, padded);
-                return;
+                CatalogPositions.FILE_FORMAT.replaceFile(
+                        file, addCreationTime(padded, isFromCopy ? CREATION_MICROS_OF_COPY : UNKNOWN_CREATION_MICROS));
+                creationMicros = readCreationMicros(file);
             } catch (IOException e) {
                 // Up to release 0.5.0 the file had no padding, and extending it is not atomic.
                 // From format version 2, an empty cluster id stands for the worker's own.
@@ -223,7 +267,38 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
                 padded = addPadding(compact, (int) paddingBytes);
             }
         }
-        CatalogPositions.FILE_FORMAT.overwriteFile(file, padded);
+        long micros = isFromCopy ? CREATION_MICROS_OF_COPY : creationMicros;
+        CatalogPositions.FILE_FORMAT.overwriteFile(file, addCreationTime(padded, micros));
+        savedCreationMicros = micros;
+    }
+
+    private static CatalogPosition addCreationTime(CatalogPosition padded, long micros) {
+        int byteCount = padded.getPadding().size();
+        return byteCount < Long.BYTES
+                ? padded
+                : padded.toBuilder()
+                        .setPadding(ByteString.copyFrom(
+                                ByteBuffer.allocate(byteCount).putLong(micros).array()))
+                        .build();
+    }
+
+    /** A file system without creation times reports the modification time instead, which this changes to tell the two apart. */
+    private static long readCreationMicros(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            FileTime creationTime = attributes.creationTime();
+            if (creationTime.equals(attributes.lastModifiedTime())) {
+                Files.setLastModifiedTime(
+                        file, FileTime.from(creationTime.toInstant().plusSeconds(2)));
+            }
+            return Files.readAttributes(file, BasicFileAttributes.class)
+                            .creationTime()
+                            .equals(creationTime)
+                    ? creationTime.to(TimeUnit.MICROSECONDS)
+                    : UNKNOWN_CREATION_MICROS;
+        } catch (IOException _) {
+            return UNKNOWN_CREATION_MICROS;
+        }
     }
 
     private static CatalogPosition addPadding(CatalogPosition position, int byteCount) {

@@ -109,6 +109,9 @@ public final class WorkerMembership implements AutoCloseable {
             register(candidates);
             LOGGER.info("Registered as worker {} at {}", getWorkerId(), address);
             setHeartbeatRecipients(coordinators);
+            if (witness.isCopy()) {
+                startRetryLoop("fetching the catalog position", context, this::fetchCurrentPosition);
+            }
         });
     }
 
@@ -219,6 +222,17 @@ public final class WorkerMembership implements AutoCloseable {
                                 .joinCluster(request));
         if (!context.isCancelled()) {
             identityFile.recordRegistration(response);
+            if (response.hasCatalogPosition()) {
+                witness.recordCurrentPosition(response.getCatalogPosition());
+            }
+        }
+    }
+
+    /** Only a registration is a linearizable read. The position in the reply to a heartbeat may be that of a lagging coordinator. */
+    private void fetchCurrentPosition() {
+        while (witness.isCopy() && !context.isCancelled()) {
+            Blocking.sleep(JOIN_HEDGE_DELAY);
+            register(List.copyOf(coordinatorList.listCurrentAddresses()));
         }
     }
 

@@ -1,7 +1,11 @@
 package io.arimadb.worker.membership;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
@@ -19,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,6 +91,43 @@ class CatalogWitnessTest {
         assertSurvivesRestart(directory, position.setLogIndex(Long.MAX_VALUE).build());
         assertThat(CatalogPositions.FILE_FORMAT.readMessage(file).getClusterId())
                 .isEqualTo(position.getClusterId());
+    }
+
+    @Test
+    void copyOfTheDirectoryIsReportedUntilItHasACurrentPosition(@TempDir Path original, @TempDir Path copy)
+            throws IOException {
+        Path file = original.resolve("catalog-position");
+        assertSurvivesRestart(original, createPosition("own", 7));
+        assumeFalse(
+                Files.getAttribute(file, "creationTime").equals(Files.getLastModifiedTime(file)), "no creation times");
+        // The file system's clock is coarser than the time between two files.
+        await().until(() -> !Files.getAttribute(
+                        Files.copy(file, copy.resolve("catalog-position"), REPLACE_EXISTING, COPY_ATTRIBUTES),
+                        "creationTime")
+                .equals(Files.getAttribute(file, "creationTime")));
+
+        assertThat(isCopyAfterRestart(original, _ -> {})).isFalse();
+        assertThat(isCopyAfterRestart(copy, witness -> witness.recordPosition(createPosition("own", 8))))
+                .isTrue();
+        assertThat(isCopyAfterRestart(copy, witness -> witness.recordCurrentPosition(createPosition("own", 8))))
+                .isFalse();
+    }
+
+    private static boolean isCopyAfterRestart(Path directory, Consumer<CatalogWitness> action) {
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1);
+                RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
+                RpcChannels channels = new RpcChannels(null)) {
+            action.accept(witness);
+            var _ = WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())))
+                    .savePosition(witness.getLatestPosition());
+        }
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1);
+                RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
+                RpcChannels channels = new RpcChannels(null)) {
+            return WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())))
+                    .getPosition(Acknowledgement.getDefaultInstance())
+                    .getIsFromCopy();
+        }
     }
 
     private static void assertSurvivesRestart(Path directory, CatalogPosition position) {

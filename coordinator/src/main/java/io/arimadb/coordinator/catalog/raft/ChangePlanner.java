@@ -66,7 +66,7 @@ record ChangePlanner(
             }
             members.add(new Member(
                     peer,
-                    profile.map(CoordinatorProfile::getBootId).orElse(0L),
+                    profile.isPresent() ? profile.get().getBootId() : getBootId(id),
                     isVoter || hasAddress(id, peer) ? getFirstGeneration(id) : Member.NEW));
         }
         int requiredCount = CoordinatorSet.getRequiredCopyCount(currentPeers.size(), peers.size());
@@ -147,6 +147,10 @@ record ChangePlanner(
 
     private boolean hasAddress(int id, Peer peer) {
         return id < currentPeers.size() && currentPeers.get(id).rpcAddress().equals(peer.rpcAddress());
+    }
+
+    private long getBootId(int id) {
+        return current.members().isEmpty() ? 0 : current.members().get(id).bootId();
     }
 
     private long getFirstGeneration(int id) {

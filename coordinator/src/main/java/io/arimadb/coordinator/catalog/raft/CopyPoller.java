@@ -13,11 +13,16 @@ final class CopyPoller {
     private final RaftNode node;
     private final CatalogPosition position;
     private final Map<Integer, Future<?>> callsByPeerId = new HashMap<>();
+    private boolean hasFailedCall;
 
     /** The local state includes {@code position}. */
     CopyPoller(RaftNode node, CatalogPosition position) {
         this.node = node;
         this.position = position;
+    }
+
+    boolean hasFailedCall() {
+        return hasFailedCall;
     }
 
     /** It does not block. */
@@ -27,6 +32,7 @@ final class CopyPoller {
         }
         Future<?> call = callsByPeerId.get(coordinatorId);
         if (call == null || call.state() == Future.State.FAILED) {
+            hasFailedCall |= call != null;
             call = node.getPeers().createStub(coordinatorId, PEER_TIMEOUT).waitForPosition(position);
             callsByPeerId.put(coordinatorId, call);
         }

@@ -27,6 +27,7 @@ final class FollowerLink {
 
     private long lastSentTransactionId = Long.MAX_VALUE;
     private boolean hasFailed;
+    private volatile boolean lacksCommits = true;
     private final LongAccumulator catchUpIndex = new LongAccumulator(Math::max, RaftLog.INVALID_LOG_INDEX);
     /** {@link #catchUpIndex} covers the records from this index on. */
     private long firstScannedIndex;
@@ -78,6 +79,7 @@ final class FollowerLink {
 
     synchronized void recordFailure() {
         hasFailed = true;
+        lacksCommits = true;
     }
 
     /** Returns whether the last request has had no reply. */
@@ -131,6 +133,13 @@ final class FollowerLink {
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
             syncedIndex = RaftLog.INVALID_LOG_INDEX;
         }
+        lacksCommits = reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS
+                || acknowledgedNextIndex <= request.getLeaderCommit();
+    }
+
+    /** Returns whether the follower answers, and lacked committed entries even after its last reply. */
+    synchronized boolean isCatchingUp() {
+        return lacksCommits && !hasFailed && appender.isRunning();
     }
 
     long getTerm() {

@@ -8,6 +8,8 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.config.CoordinatorConfig;
@@ -17,10 +19,12 @@ import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.VersionRange;
+import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CoordinatorProfile;
 import io.arimadb.rpc.proto.CoordinatorSetMessage;
 import io.arimadb.rpc.proto.CoordinatorSetServiceGrpc;
 import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.StartPart;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,12 +34,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A background thread that moves this coordinator to the latest generation that has started. It learns of one from the {@link StartCondition}
  * of its own log, or from any coordinator that knows it. Only started sets are exchanged.
  */
 final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetServiceImplBase implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GenerationMonitor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration SEALED_CHECK_INTERVAL = Duration.ofMillis(20);
     private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(10);
@@ -44,6 +51,7 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
     private final RaftHost host;
     private final RpcChannels channels;
     private final AtomicReference<CoordinatorSet> learnedSet = new AtomicReference<>(CoordinatorSet.ORIGINAL);
+    private final StartReceiver startReceiver;
     private final RateLimiter exchangeLimiter = RateLimiter.create(1);
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread =
@@ -57,6 +65,7 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
     GenerationMonitor(CoordinatorConfig config, RaftHost host) {
         this.config = config;
         this.host = host;
+        startReceiver = new StartReceiver(host.getFiles());
         channels = new RpcChannels(config.tls());
         channels.setClusterId(() -> host.getNode().getClusterId());
     }
@@ -101,7 +110,25 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
     public void exchangeSet(CoordinatorSetMessage request, StreamObserver<CoordinatorProfile> observer) {
         RpcCalls.respond(observer, () -> {
             learnSet(CoordinatorSet.fromMessage(request));
-            return getProfile();
+            CoordinatorProfile profile = getProfile();
+            if (profile.getHasEmptyLog()) {
+                saveDirectoryId();
+            }
+            return profile;
+        });
+    }
+
+    @Override
+    public void storeStart(StartPart part, StreamObserver<Acknowledgement> observer) {
+        RpcCalls.respond(observer, () -> {
+            if (host.getNode().getGeneration() >= part.getStart().getLogIndex()) {
+                throw new ArimadbException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "generation %d has already started"
+                                .formatted(part.getStart().getLogIndex()));
+            }
+            startReceiver.receivePart(part);
+            return Acknowledgement.getDefaultInstance();
         });
     }
 
@@ -110,6 +137,7 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
         isClosed = true;
         requestCheck();
         Uninterruptibles.joinUninterruptibly(thread);
+        closeStartCondition();
         channels.close();
     }
 
@@ -169,13 +197,34 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
     private void checkOwnLog(RaftNode node) {
         CoordinatorSet logged = node.getLocalState().getCoordinators();
         if (logged.getGeneration() <= getLatestSet().getGeneration()) {
-            startCondition = null;
+            closeStartCondition();
             return;
         }
-        StartCondition condition = startCondition == null ? new StartCondition(node, logged) : startCondition;
+        StartCondition condition = startCondition == null
+                ? new StartCondition(
+                        node,
+                        logged,
+                        id -> new StartSender(
+                                createStub(id, logged.getPeers().get(id)).getChannel(), config.coordinatorId()))
+                : startCondition;
         startCondition = condition;
         if (condition.pollResult()) {
             learnSet(logged);
+        }
+    }
+
+    private void closeStartCondition() {
+        Optional.ofNullable(startCondition).ifPresent(StartCondition::close);
+        startCondition = null;
+    }
+
+    /** The reply may put this process's boot id into a change, which must be recognized after a crash. */
+    private void saveDirectoryId() {
+        try {
+            host.getNode().saveHistory();
+        } catch (IOException | ArimadbException e) {
+            // Without the id, the directory only counts as empty. PeerMonitor repeats the save and reports its failure.
+            LOGGER.debug("Cannot save the directory id", e);
         }
     }
 

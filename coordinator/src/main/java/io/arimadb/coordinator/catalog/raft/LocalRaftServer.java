@@ -107,7 +107,8 @@ final class LocalRaftServer implements AutoCloseable {
                         syncer,
                         unconfirmedChanges,
                         stateListener,
-                        roleListener))
+                        roleListener,
+                        transport::isAnyFollowerCatchingUp))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {

@@ -562,7 +562,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         RaftNode current = getNode();
         if (current.getConfig().peers().size() == 1) {
             Optional<String> shortage = current.getWitnesses()
-                    .findShortage(state, current.getHistory().getConfirmedCommit(), Map.of());
+                    .findShortage(
+                            state, current.getHistory().getConfirmedCommit(), Map.of(), /* excludesCopies= */ false);
             // The read throws if an answer has revealed a rollback.
             readLatestState();
             if (shortage.isPresent()) {
@@ -637,7 +638,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
             return "cannot write its catalog in %s: %s".formatted(config.dataDirectory(), e.getMessage());
         }
         if (getNode().isSealed()) {
-            return "waits for the coordinators that stay in the last change, and for the workers that confirm it; start those that are down";
+            return "waits for the coordinators of the last change, and for the workers that confirm it; start those that are down";
         }
         return "could not reach a leader and a majority of the %d coordinators within %d s%s"
                 .formatted(

@@ -120,9 +120,10 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void surveyWitnesses(SurveyWitnessesRequest request, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
-            node.surveyKnownWorkers(request.getReportedAddressesMap()).ifPresent(shortage -> {
-                throw new ArimadbException(ErrorCode.UNAVAILABLE, shortage);
-            });
+            node.surveyKnownWorkers(request.getReportedAddressesMap(), request.getExcludesCopies())
+                    .ifPresent(shortage -> {
+                        throw new ArimadbException(ErrorCode.UNAVAILABLE, shortage);
+                    });
             return node.getStatus();
         });
     }

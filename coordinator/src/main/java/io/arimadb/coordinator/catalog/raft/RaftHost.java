@@ -30,7 +30,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Lock;
@@ -45,7 +44,6 @@ final class RaftHost implements AutoCloseable {
 
     private final CoordinatorConfig config;
     private final RaftNode.Owner owner;
-    private final long bootId = UUID.randomUUID().getLeastSignificantBits();
     private final ExecutorService handlerThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
     private final Lock replacementLock = new ReentrantLock();
@@ -54,6 +52,7 @@ final class RaftHost implements AutoCloseable {
     private @Nullable RpcServer rpcServer;
     private volatile @Nullable RaftNode node;
     private volatile long openGeneration;
+    private volatile long bootId;
 
     RaftHost(CoordinatorConfig config, RaftNode.Owner owner) throws IOException {
         this.config = config;
@@ -67,6 +66,7 @@ final class RaftHost implements AutoCloseable {
     void start(BindableService setService) throws IOException {
         directoryLock = files.lockDirectory();
         DiskHistoryStore history = loadHistory();
+        bootId = history.createBootId();
         StoredLog log = new GenerationStart(files, history).prepareLog();
         RaftNode first = createNode(history, choosePeers(history.getCoordinators()));
         // The endpoint only declares the methods, whose calls dispatchCall passes to the current node.
@@ -105,6 +105,10 @@ final class RaftHost implements AutoCloseable {
     /** Returns the generation of the last node whose log was opened. */
     long getOpenGeneration() {
         return openGeneration;
+    }
+
+    CatalogFiles getFiles() {
+        return files;
     }
 
     long getBootId() {

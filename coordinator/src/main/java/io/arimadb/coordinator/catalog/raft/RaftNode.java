@@ -579,8 +579,9 @@ final class RaftNode implements AutoCloseable {
                 .max(TermIndex::compareTo)
                 .orElse(TermIndex.INITIAL_VALUE);
         TermIndex localEntry = server.getLastEntry(getDivision());
+        boolean excludesCopies = statuses.size() + 1 < config.peers().size();
         if (latestEntry.compareTo(localEntry) <= 0) {
-            witnessShortage = surveyKnownWorkers(Map.of());
+            witnessShortage = surveyKnownWorkers(Map.of(), excludesCopies);
             if (witnessShortage.isEmpty() || !latestEntry.equals(localEntry)) {
                 return witnessShortage.isEmpty();
             }
@@ -588,6 +589,7 @@ final class RaftNode implements AutoCloseable {
         }
         SurveyWitnessesRequest request = SurveyWitnessesRequest.newBuilder()
                 .putAllReportedAddresses(reports.getReportedAddresses())
+                .setExcludesCopies(excludesCopies)
                 .build();
         for (CoordinatorStatus peer : statuses) {
             if (Admission.getLastEntry(peer).equals(latestEntry)) {
@@ -605,12 +607,14 @@ final class RaftNode implements AutoCloseable {
     }
 
     /** Describes a shortage of answers. The log is not applied before there is a leader, so the workers come from a preview. */
-    Optional<String> surveyKnownWorkers(Map<String, String> peerReportedAddresses) throws IOException {
+    Optional<String> surveyKnownWorkers(Map<String, String> peerReportedAddresses, boolean excludesCopies)
+            throws IOException {
         RaftServer.Division current = getDivision();
         return witnesses.findShortage(
                 LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()),
                 history.getConfirmedCommit(),
-                peerReportedAddresses);
+                peerReportedAddresses,
+                excludesCopies);
     }
 
     private void publishState(CatalogState state) {

@@ -22,6 +22,9 @@ final class RaftSettings {
 
     static final SizeInBytes SEGMENT_BYTES =
             SizeInBytes.valueOf(Integer.getInteger("arimadb.logSegmentBytes", 1 << 20));
+    /** Tests that assert an unchanged term set it, so that a scheduling delay on a loaded machine causes no election. */
+    static final String ELECTION_TIMEOUT_FACTOR_PROPERTY = "arimadb.electionTimeoutFactor";
+
     static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
     static final Duration MIN_ELECTION_TIMEOUT =
@@ -59,14 +62,15 @@ final class RaftSettings {
     }
 
     private static void configureElections(RaftProperties properties) {
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(MAX_ELECTION_TIMEOUT));
+        int factor = Integer.getInteger(ELECTION_TIMEOUT_FACTOR_PROPERTY, 1);
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT.multipliedBy(factor)));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(MAX_ELECTION_TIMEOUT.multipliedBy(factor)));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(Duration.ofMillis(50)));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(Duration.ofMillis(200)));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, toTimeDuration(Duration.ofMillis(100)));
         // A leader that lost its majority may have the only log that can win, so it must campaign again soon.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-                properties, toTimeDuration(MAX_ELECTION_TIMEOUT.multipliedBy(2)));
+                properties, toTimeDuration(MAX_ELECTION_TIMEOUT.multipliedBy(2L * factor)));
         // By default, Ratis shuts down for good after a pause of one minute.
         RaftServerConfigKeys.setCloseThreshold(properties, toTimeDuration(Duration.ofDays(365)));
     }

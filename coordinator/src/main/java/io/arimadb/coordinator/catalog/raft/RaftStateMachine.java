@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -57,6 +58,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private final UnconfirmedChanges unconfirmedChanges;
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
+    private final BooleanSupplier isAnyFollowerCatchingUp;
     private volatile @Nullable Throwable logFailure;
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<PendingSnapshot> pendingSnapshot;
@@ -84,7 +86,9 @@ final class RaftStateMachine extends BaseStateMachine {
             LogSyncer syncer,
             UnconfirmedChanges unconfirmedChanges,
             Consumer<CatalogState> stateListener,
-            Runnable roleListener) {
+            Runnable roleListener,
+            BooleanSupplier isAnyFollowerCatchingUp) {
+        this.isAnyFollowerCatchingUp = isAnyFollowerCatchingUp;
         this.unconfirmedChanges = unconfirmedChanges;
         this.files = files;
         this.generation = generation;
@@ -238,12 +242,15 @@ final class RaftStateMachine extends BaseStateMachine {
         return latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex();
     }
 
-    /** The limit on the log's bytes grows with the snapshot, so that a large catalog is not rewritten more often. */
-    private boolean isSnapshotDue() {
+    /**
+     * The limit on the log's bytes grows with the snapshot, so that a large catalog is not rewritten more often. Only that limit applies while a
+     * follower catches up, since the entries below it are smaller than the snapshot that would replace them, or than 16 MiB.
+     */
+    boolean isSnapshotDue() {
         SingleFileSnapshotInfo latest = latestSnapshot;
         long entryCount = applied.state.getLogIndex() - getSnapshotIndex();
         long byteCount = appliedBytes.get();
-        return entryCount >= RaftSettings.SNAPSHOT_INTERVAL_ENTRIES
+        return (entryCount >= RaftSettings.SNAPSHOT_INTERVAL_ENTRIES && !isAnyFollowerCatchingUp.getAsBoolean())
                 || (byteCount >= RaftSettings.SNAPSHOT_INTERVAL_BYTES
                         && (latest == null
                                 || byteCount

@@ -120,6 +120,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         return getSender(recipientId).getSnapshotProgress().isInTransfer();
     }
 
+    /** Returns whether a follower is receiving a snapshot, or entries that a purge of the log would replace by another. */
+    boolean isAnyFollowerCatchingUp() {
+        return links.values().stream().anyMatch(FollowerLink::isCatchingUp)
+                || sendersByPeerId.keySet().stream().anyMatch(this::isSendingSnapshot);
+    }
+
     /** See {@link Catalog#raiseCatchUpIndex}. */
     void raiseCatchUpIndex(long logIndex) {
         links.values().forEach(link -> link.raiseCatchUpIndex(logIndex));

@@ -48,6 +48,13 @@ final class CatalogCluster implements AutoCloseable {
 
     boolean overridesAddresses;
 
+    record Replacement(RaftCatalog catalog, CoordinatorConfig.Peer peer) implements AutoCloseable {
+        @Override
+        public void close() {
+            catalog.close();
+        }
+    }
+
     CatalogCluster(Path directory, int coordinatorCount) throws IOException {
         this.directory = directory;
         configuredCount = coordinatorCount;
@@ -94,23 +101,20 @@ final class CatalogCluster implements AutoCloseable {
                     : Arrays.stream(links[id], 0, configuredCount)
                             .map(CatalogCluster::toPeer)
                             .toList();
-            catalogs[id] = RaftCatalog.start(
-                    new CoordinatorConfig(
-                            getDataDirectory(id),
-                            id,
-                            HOST,
-                            0,
-                            0,
-                            peers,
-                            3,
-                            ChunkBoundaries.DEFAULT_CHUNK_ROWS,
-                            "verifier",
-                            TIMEOUT,
-                            null,
-                            overridesAddresses),
-                    TIMEOUT);
+            catalogs[id] = startCatalog(getDataDirectory(id), id, peers);
             setTargetPort(id, catalogs[id].getRaftPort());
         }
+    }
+
+    /** Starts a second process for {@code id}, with an empty directory and a new address. */
+    Replacement startReplacement(int id) throws IOException {
+        PausableLink link = new PausableLink(NO_PORT);
+        replacedLinks.add(link);
+        List<CoordinatorConfig.Peer> peers = new ArrayList<>(listOwnAddresses(configuredCount));
+        peers.set(id, toPeer(link));
+        RaftCatalog catalog = startCatalog(directory.resolve("replacement-" + id), id, peers);
+        link.setTargetPort(catalog.getRaftPort());
+        return new Replacement(catalog, peers.get(id));
     }
 
     void stopNodes(int... ids) {
@@ -225,6 +229,24 @@ final class CatalogCluster implements AutoCloseable {
                 .toList()) {
             link.close();
         }
+    }
+
+    private RaftCatalog startCatalog(Path dataDirectory, int id, List<CoordinatorConfig.Peer> peers) {
+        return RaftCatalog.start(
+                new CoordinatorConfig(
+                        dataDirectory,
+                        id,
+                        HOST,
+                        0,
+                        0,
+                        peers,
+                        3,
+                        ChunkBoundaries.DEFAULT_CHUNK_ROWS,
+                        "verifier",
+                        TIMEOUT,
+                        null,
+                        overridesAddresses),
+                TIMEOUT);
     }
 
     private static CoordinatorConfig.Peer toPeer(PausableLink link) {

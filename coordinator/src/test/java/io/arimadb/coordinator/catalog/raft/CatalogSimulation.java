@@ -50,7 +50,10 @@ final class CatalogSimulation {
         NO_WITNESS_SURVEY,
         SINGLE_COMMIT_WITHOUT_QUORUM,
         START_WITHOUT_COPIES,
-        ADMISSION_OF_ANY_PROCESS
+        ADMISSION_OF_ANY_PROCESS,
+        NO_DIRECTORY_ID,
+        NO_START_TRANSFER,
+        SURVEY_IGNORES_DOMINANT_ZONE
     }
 
     /** What a run has covered. */
@@ -63,7 +66,7 @@ final class CatalogSimulation {
         DISK_OF_EARLIER_GENERATION,
         READ,
         ROLLBACK_ALARM,
-        SECOND_BAD_DISK
+        START_TRANSFER
     }
 
     final PlantedFault plantedFault;
@@ -80,6 +83,7 @@ final class CatalogSimulation {
     private CatalogPosition acknowledged = CatalogPosition.getDefaultInstance();
     private boolean toleratesBadDisk;
     private boolean hasBadDisk;
+    private boolean hasDominantZone;
     private long nanos;
     private long lastId;
 
@@ -109,6 +113,9 @@ final class CatalogSimulation {
             }
             for (int stepCount = random.nextInt(120); stepCount > 0; stepCount--) {
                 runRandomStep();
+            }
+            if (toleratesBadDisk && !hasBadDisk && random.nextInt(4) == 0) {
+                checkProgressWithout(chooseElement(listMembers()));
             }
             if (random.nextInt(4) == 0 && !recoverCluster()) {
                 return;
@@ -178,10 +185,12 @@ final class CatalogSimulation {
                         .setStartSession(CatalogCommand.StartSession.getDefaultInstance())
                         .build(),
                 CatalogCommands.createCluster("simulation", 3, 1024, "verifier")));
+        hasDominantZone = workerCount >= 5 && random.nextBoolean();
         for (int index = 0; index < workerCount; index++) {
             witnesses.add(new Witness());
-            commands.add(CatalogCommands.registerWorker(
-                    new NodeAddress("worker", index), "zone" + index % zoneCount, "disk" + index));
+            int zone = hasDominantZone ? Math.max(0, index + 3 - workerCount) : index % zoneCount;
+            commands.add(
+                    CatalogCommands.registerWorker(new NodeAddress("worker", index), "zone" + zone, "disk" + index));
         }
         ModelEntry log = ModelEntry.EMPTY_LOG;
         for (CatalogCommand command : commands) {
@@ -366,6 +375,13 @@ final class CatalogSimulation {
 
     private void partitionNetwork() {
         machinesByAddress.values().forEach(machine -> machine.side = random.nextInt(2));
+        if (hasDominantZone) {
+            int dominantSide = random.nextInt(2);
+            for (int index = 0; index < witnesses.size(); index++) {
+                witnesses.get(index).side = index < witnesses.size() - 2 ? dominantSide : 1 - dominantSide;
+            }
+            return;
+        }
         int workerSide = random.nextInt(4);
         witnesses.forEach(witness -> witness.side = workerSide < 2 ? workerSide : random.nextInt(3));
     }
@@ -385,19 +401,13 @@ final class CatalogSimulation {
 
     /**
      * Ends the faults, and requires every coordinator to serve again. Returns false where the cluster rightly waits for an operator: an old disk has
-     * undone a commit that was never confirmed, or a disk went bad before a new coordinator had caught up.
+     * undone a commit that was never confirmed.
      */
     private boolean recoverCluster() throws IOException {
         healNetwork();
         startAllMachines();
         for (int round = 0; round < MAX_RECOVERY_ROUND_COUNT; round++) {
-            nanos += Duration.ofSeconds(1).toNanos();
-            for (ModelCoordinator machine : machinesByAddress.values()) {
-                var _ = checkGeneration(machine);
-                machine.exchangeStatuses();
-                machine.replicateLog();
-                checkRead(machine);
-            }
+            runRound();
             List<ModelCoordinator> members = listMembers();
             if (members.stream().allMatch(member -> isServing(member, members.getFirst().log))) {
                 hasBadDisk = false;
@@ -409,15 +419,44 @@ final class CatalogSimulation {
                 events.add(Event.ROLLBACK_ALARM);
                 return false;
             }
-            machinesByAddress.values().stream()
-                    .filter(machine -> random.nextBoolean() && !hasLeader(machine.getGeneration()))
-                    .forEach(ModelCoordinator::campaign);
-        }
-        if (hasBadDisk && listMembers().stream().anyMatch(ModelCoordinator::hasMissedAdmission)) {
-            events.add(Event.SECOND_BAD_DISK);
-            return false;
+            runElections();
         }
         throw new AssertionError("the cluster makes no progress without faults: " + machinesByAddress.values());
+    }
+
+    /** Ends all faults but the crash of {@code stopped}, which is a minority of every set since the last {@link #recoverCluster}. */
+    private void checkProgressWithout(ModelCoordinator stopped) throws IOException {
+        healNetwork();
+        startAllMachines();
+        stopped.crash();
+        for (int round = 0; round < MAX_RECOVERY_ROUND_COUNT; round++) {
+            runRound();
+            if (listMembers().stream()
+                    .anyMatch(member -> member.isUp && member.readState().isPresent() && member.confirmState())) {
+                return;
+            }
+            runElections();
+        }
+        throw new AssertionError(
+                "the cluster makes no progress without one coordinator: " + machinesByAddress.values());
+    }
+
+    private void runRound() throws IOException {
+        nanos += Duration.ofSeconds(1).toNanos();
+        for (ModelCoordinator machine : machinesByAddress.values()) {
+            if (machine.isUp) {
+                var _ = checkGeneration(machine);
+                machine.exchangeStatuses();
+                machine.replicateLog();
+                checkRead(machine);
+            }
+        }
+    }
+
+    private void runElections() {
+        machinesByAddress.values().stream()
+                .filter(machine -> machine.isUp && random.nextBoolean() && !hasLeader(machine.getGeneration()))
+                .forEach(ModelCoordinator::campaign);
     }
 
     private boolean hasLeader(long generation) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Darimadb.catalogSeeds=N} runs more seeds, which is much faster with a temporary directory in memory. */
 class CatalogSimulationTest {
@@ -39,13 +40,25 @@ class CatalogSimulationTest {
 
     @ParameterizedTest
     @CsvSource({
-        "NO_WITNESS_SURVEY, 284, includes the acknowledged index",
-        "START_WITHOUT_COPIES, 1529, makes no progress",
-        "ADMISSION_OF_ANY_PROCESS, 323, makes no progress"
+        "NO_WITNESS_SURVEY, 191, includes the acknowledged index",
+        "SURVEY_IGNORES_DOMINANT_ZONE, 2740, includes the acknowledged index",
+        "START_WITHOUT_COPIES, 2, makes no progress",
+        "ADMISSION_OF_ANY_PROCESS, 1072, makes no progress",
+        "NO_DIRECTORY_ID, 271, makes no progress",
+        "NO_START_TRANSFER, 472, makes no progress without one coordinator"
     })
     void checksNoticeAPlantedFault(PlantedFault fault, int seed, String expectedText) throws IOException {
         assertThat(runSeed(seed, PlantedFault.NONE)).contains(Event.READ);
         assertThatThrownBy(() -> runSeed(seed, fault)).cause().hasMessageContaining(expectedText);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a coordinator keeps a commit that it has applied, although an old disk has undone it before its confirmation",
+            withExceptions = AssertionError.class)
+    void clusterContinuesAfterAnOldDiskHasUndoneAnUnconfirmedCommit() throws IOException {
+        assertThat(runSeed(13522, PlantedFault.NONE)).contains(Event.OLD_DISK).doesNotContain(Event.ROLLBACK_ALARM);
     }
 
     @Test

@@ -15,13 +15,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.SetSystemProperty;
 
 /** A follower catches up although the leader's files are damaged or its link is slow. */
 class CatchUpTest extends RaftCatalogTestBase {
     private static final int LARGE_RECORD_BYTES = 600_000;
+    private static final int ELECTION_TIMEOUT_FACTOR = 3;
 
     private int followerId;
     private int[] runningIds;
@@ -159,9 +162,14 @@ class CatchUpTest extends RaftCatalogTestBase {
 
         cluster.startNodes(followerId);
 
+        AtomicLong pollStartNanos = new AtomicLong(System.nanoTime());
         await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            long previousStartNanos = pollStartNanos.getAndSet(System.nanoTime());
             long index = cluster.getCatalog(followerId).getStatus().getLastEntryIndex();
-            assertThat(index - receivedIndex.getAndSet(index)).isLessThanOrEqualTo(recordsPerSecond);
+            // A delayed poll also sees the records that the link has carried during the delay.
+            long delayMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - previousStartNanos);
+            assertThat(index - receivedIndex.getAndSet(index))
+                    .isLessThanOrEqualTo(recordsPerSecond + recordsPerSecond * delayMillis / 1000);
             return index >= lastIndex;
         });
     }
@@ -193,6 +201,7 @@ class CatchUpTest extends RaftCatalogTestBase {
 
     /** The fast records enlarge the window, so one burst then takes several election timeouts. */
     @Test
+    @SetSystemProperty(key = RaftSettings.ELECTION_TIMEOUT_FACTOR_PROPERTY, value = "" + ELECTION_TIMEOUT_FACTOR)
     void leaderThatNeedsTheFollowerKeepsItsTermWhenAFastLinkSlowsDown() {
         cluster.startNodes(followerId);
         assertUserExists(User.FIRST_ADMINISTRATOR, followerId);
@@ -204,7 +213,7 @@ class CatchUpTest extends RaftCatalogTestBase {
             appendLargeRecord(3_000_000);
         }
         long term = cluster.getCatalog(leaderId).getStatus().getTerm();
-        cluster.getLink(leaderId, slowId).setBytesPerSecond(300_000);
+        cluster.getLink(leaderId, slowId).setBytesPerSecond(300_000 / ELECTION_TIMEOUT_FACTOR);
 
         appendLargeRecord(2_000_000);
 

@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CoordinatorChanges;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.CoordinatorSet.Member;
 import io.arimadb.coordinator.catalog.NodeVersions;
+import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.CoordinatorSetServiceGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,6 +194,47 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void newCoordinatorThatRestartedAfterItsCheckVotesBesideALostDisk() throws IOException {
+        startCluster(1);
+        cluster.configuredCount = 3;
+        cluster.startNodes(1, 2);
+        List<Member> members = planMembers(3);
+        cluster.stopNodes(1);
+        cluster.getCatalog(0).execute(CoordinatorChanges.createCommand(FIRST_ADMINISTRATOR, 0, members));
+        createUser(0, "acknowledged");
+        cluster.stopNodes(2);
+        cluster.eraseDisk(2);
+
+        cluster.startNodes(1, 2);
+
+        assertUserExists("acknowledged", 0, 1, 2);
+    }
+
+    @Test
+    void newCoordinatorReceivesTheStartInPlaceOfOneThatStaysAndIsDown() throws IOException {
+        startCluster(3);
+        // The state then has several parts.
+        cluster.getCatalog(0)
+                .execute(CatalogCommands.createUser(
+                        FIRST_ADMINISTRATOR, User.create("large", "v".repeat(600_000), false)));
+        cluster.stopNodes(2);
+        Peer ownAddress = cluster.listOwnAddresses(1).getFirst();
+        Peer stoppedAddress = cluster.listOwnAddresses(3).getLast();
+        try (CatalogCluster.Replacement replacement = cluster.startReplacement(1)) {
+            List<Member> members = List.of(
+                    new Member(ownAddress, 0, 0),
+                    new Member(replacement.peer(), fetchBootId(replacement.catalog()), Member.NEW),
+                    new Member(stoppedAddress, 0, 0));
+
+            cluster.getCatalog(0).execute(CoordinatorChanges.createCommand(FIRST_ADMINISTRATOR, 0, members));
+
+            createUser(0, "after");
+            assertThat(replacement.catalog().read().findUser("large")).isPresent();
+            assertThat(replacement.catalog().getStatus().getTerm()).isLessThan(1_000_000);
+        }
+    }
+
+    @Test
     void generationWaitsForTheCoordinatorThatStays() throws IOException {
         startCluster(3);
         cluster.stopNodes(0);
@@ -320,6 +367,24 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
                         catalog.getChanger().changeCoordinators(FIRST_ADMINISTRATOR, cluster.listOwnAddresses(count)));
         catalog.getChanger().waitForNewCoordinators();
         assertThat(catalog.getCoordinators()).hasSize(count);
+    }
+
+    /** Returns the members that the call's checks find for a growth from one coordinator. */
+    private List<Member> planMembers(int count) {
+        List<Peer> peers = cluster.listOwnAddresses(count);
+        return IntStream.range(0, count)
+                .mapToObj(
+                        id -> new Member(peers.get(id), fetchBootId(cluster.getCatalog(id)), id == 0 ? 0 : Member.NEW))
+                .toList();
+    }
+
+    private static long fetchBootId(RaftCatalog catalog) {
+        try (RpcChannels channels = new RpcChannels(null)) {
+            return CoordinatorSetServiceGrpc.newBlockingStub(
+                            channels.getChannel(new NodeAddress("127.0.0.1", catalog.getRaftPort())))
+                    .exchangeSet(CoordinatorSet.ORIGINAL.toMessage())
+                    .getBootId();
+        }
     }
 
     /** Stands for faults between the checks and the commit. */

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
+import io.arimadb.coordinator.catalog.CoordinatorSet.Member;
 import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
@@ -16,16 +18,19 @@ import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.PeerLogBounds;
+import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
 import io.arimadb.coordinator.recovery.LossReport;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
 import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.storage.KeyRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -228,6 +233,34 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         assertThat(new DiskHistoryStore(historyFile, 0, 3).getLogBounds()).isEqualTo(Map.of(2, 1L << 40));
         new PeerLogBounds(history, 3).removeBound(2);
         assertThat(new DiskHistoryStore(historyFile, 0, 3).getLogBounds()).isEmpty();
+    }
+
+    /** A power loss may store any subset of the sectors. */
+    @Test
+    void boundRemovalOnAFullDiskChangesOnlyTheFirstSector() throws IOException {
+        int sectorBytes = 512;
+        Path historyFile = directory.resolve("disk-history");
+        DiskHistoryStore history = new DiskHistoryStore(historyFile, 0, 5);
+        List<Member> members = IntStream.range(0, 5)
+                .mapToObj(id -> new NodeAddress("coordinator-%d.arimadb.production.example.com".formatted(id), 7400))
+                .map(address -> new Member(new Peer(address, address), -1, 0))
+                .toList();
+        history.startGeneration(new CoordinatorSet(
+                members, CatalogPosition.newBuilder().setLogIndex(9).build(), 1));
+        IntStream.range(1, 5).forEach(id -> history.putLogBound(id, 1L << 16 * (id - 1)));
+        history.saveChanges();
+        byte[] original = Files.readAllBytes(historyFile);
+        Files.createDirectory(MessageFile.getTemporaryFile(historyFile));
+
+        for (int id = 1; id < 5; id++) {
+            new PeerLogBounds(history, 5).removeBound(id);
+
+            assertThat(Files.readAllBytes(historyFile))
+                    .hasSameSizeAs(original)
+                    .endsWith(Arrays.copyOfRange(original, sectorBytes, original.length));
+            assertThat(DiskHistoryStore.FORMAT.readMessage(historyFile).getLogBoundsMap())
+                    .hasSize(4 - id);
+        }
     }
 
     private void startClusterAndDeleteRow() throws IOException {

@@ -22,6 +22,7 @@ final class FakeWitness extends WitnessServiceGrpc.WitnessServiceImplBase implem
     final AtomicInteger refusalCount = new AtomicInteger();
     volatile CatalogPosition savedPosition = CatalogPosition.getDefaultInstance();
     volatile boolean isDown;
+    volatile boolean isCopy;
     /** Whether it forgets its position, as if its disk were rolled back before every survey. */
     volatile boolean losesPositions;
 
@@ -48,7 +49,7 @@ final class FakeWitness extends WitnessServiceGrpc.WitnessServiceImplBase implem
             if (losesPositions) {
                 savedPosition = CatalogPosition.getDefaultInstance();
             }
-            return savedPosition;
+            return savedPosition.toBuilder().setIsFromCopy(isCopy).build();
         });
     }
 

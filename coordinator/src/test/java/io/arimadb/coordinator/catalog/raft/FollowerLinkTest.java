@@ -43,6 +43,26 @@ class FollowerLinkTest {
         assertThat(isHeartbeatTriggered.get()).isEqualTo(expectsHeartbeat);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, false, true", "5, true, false", "10, false, false"})
+    void followerCatchesUpWhileItAnswersAndLacksCommits(long previousIndex, boolean hasFailed, boolean isExpected) {
+        FollowerLink link = new FollowerLink(createAppender(new AtomicBoolean()));
+        AppendEntriesRequestProto.Builder request =
+                AppendEntriesRequestProto.newBuilder().setLeaderTerm(TERM).setLeaderCommit(LAST_INDEX);
+        request.getPreviousLogBuilder().setIndex(previousIndex);
+
+        link.recordReply(
+                request.build(),
+                AppendEntriesReplyProto.newBuilder()
+                        .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
+                        .build());
+        if (hasFailed) {
+            link.recordFailure();
+        }
+
+        assertThat(link.isCatchingUp()).isEqualTo(isExpected);
+    }
+
     private static LogAppender createAppender(AtomicBoolean isHeartbeatTriggered) {
         DivisionInfo info = createFake(DivisionInfo.class, Map.of("getCurrentTerm", TERM));
         Map<String, Object> resultsByMethodName = Map.of(

@@ -7,6 +7,7 @@ import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.catalog.raft.CatalogSimulation.PlantedFault;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.admission.RollbackGuard;
+import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.Quorum;
 import io.arimadb.coordinator.catalog.raft.witness.WitnessQuorums;
@@ -16,7 +17,6 @@ import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
-import io.arimadb.rpc.proto.ConfirmedCommit;
 import io.arimadb.rpc.proto.CoordinatorProfile;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
@@ -54,6 +54,7 @@ final class ModelCoordinator {
     private int votedId = -1;
     private ModelEntry committed = ModelEntry.EMPTY_LOG;
     private long bootId;
+    private ModelEntry receivedStart = ModelEntry.EMPTY_LOG;
     private boolean isExcluded;
     private boolean hasSurveyed;
     private CoordinatorSet learnedSet = CoordinatorSet.ORIGINAL;
@@ -63,9 +64,15 @@ final class ModelCoordinator {
     private Admission admission;
 
     /** {@code history} is empty if that file is absent. */
-    record Disk(ModelEntry log, long term, int votedId, List<Peer> commandLine, Optional<byte[]> history) {
+    record Disk(
+            ModelEntry log,
+            ModelEntry receivedStart,
+            long term,
+            int votedId,
+            List<Peer> commandLine,
+            Optional<byte[]> history) {
         static Disk createEmpty(List<Peer> commandLine) {
-            return new Disk(ModelEntry.EMPTY_LOG, 0, -1, commandLine, Optional.empty());
+            return new Disk(ModelEntry.EMPTY_LOG, ModelEntry.EMPTY_LOG, 0, -1, commandLine, Optional.empty());
         }
     }
 
@@ -88,12 +95,15 @@ final class ModelCoordinator {
 
     void start() throws IOException {
         isUp = true;
-        bootId = simulation.createId();
         state = CatalogState.EMPTY;
         hasSurveyed = false;
         learnedSet = CoordinatorSet.ORIGINAL;
         reports = new WitnessReports(() -> state);
         history = new DiskHistoryStore(historyFile, id, commandLine.size());
+        bootId = simulation.plantedFault == PlantedFault.NO_DIRECTORY_ID
+                ? simulation.createId()
+                : history.createBootId();
+        history.saveChanges();
         openNode();
     }
 
@@ -105,6 +115,7 @@ final class ModelCoordinator {
     Disk copyDisk() throws IOException {
         return new Disk(
                 log,
+                receivedStart,
                 term,
                 votedId,
                 commandLine,
@@ -114,6 +125,7 @@ final class ModelCoordinator {
     void replaceDisk(Disk disk) throws IOException {
         crash();
         log = disk.log;
+        receivedStart = disk.receivedStart;
         term = disk.term;
         votedId = disk.votedId;
         commandLine = disk.commandLine;
@@ -137,13 +149,6 @@ final class ModelCoordinator {
 
     boolean isVoter() {
         return !isExcluded && admission.getStage() == Admission.Stage.VOTING;
-    }
-
-    /** Returns whether it joined in this generation, but has restarted since the change noted its boot, and so counts as an empty disk. */
-    boolean hasMissedAdmission() {
-        return getGeneration() != 0
-                && getSet().members().get(id).firstGeneration() == getGeneration()
-                && history.getHistory().getBootCounts(id) == 0;
     }
 
     boolean isSealed() {
@@ -270,10 +275,7 @@ final class ModelCoordinator {
                                 && Quorum.isMajority(peerCount + 1, size))
                         || (size == 1 && simulation.plantedFault == PlantedFault.SINGLE_COMMIT_WITHOUT_QUORUM));
         if (isConfirmed) {
-            history.recordConfirmation(ConfirmedCommit.newBuilder()
-                    .setLogIndex(position.getLogIndex())
-                    .setLastWorkerId(state.getWorkers().size())
-                    .build());
+            history.recordConfirmation(CommitConfirmation.describeCommit(state));
         }
         return isConfirmed;
     }
@@ -340,6 +342,11 @@ final class ModelCoordinator {
         long copyCount = Stream.concat(Stream.of(this), listReachablePeers().stream())
                 .filter(member -> keptIds.contains(member.id) && member.hasApplied(next.start()))
                 .count();
+        if (copyCount < CoordinatorSet.getRequiredCopyCount(size, next.members().size())
+                && keptIds.contains(id)
+                && simulation.plantedFault != PlantedFault.NO_START_TRANSFER) {
+            copyCount += sendStart(next, keptIds);
+        }
         return (history.getConfirmedCommit().getLogIndex() >= next.getGeneration() || confirmState())
                 && (copyCount
                                 >= CoordinatorSet.getRequiredCopyCount(
@@ -347,11 +354,27 @@ final class ModelCoordinator {
                         || simulation.plantedFault == PlantedFault.START_WITHOUT_COPIES);
     }
 
+    /** Returns the number of new members that have stored the start. */
+    private int sendStart(CoordinatorSet next, List<Integer> keptIds) {
+        List<ModelCoordinator> receivers = next.getPeers().stream()
+                .flatMap(peer -> simulation.findReachable(this, peer).stream())
+                .filter(member -> !keptIds.contains(member.id) && member.getGeneration() < next.getGeneration())
+                .toList();
+        for (ModelCoordinator receiver : receivers) {
+            simulation.events.add(CatalogSimulation.Event.START_TRANSFER);
+            if (simulation.plantedFault != PlantedFault.START_WITHOUT_COPIES) {
+                receiver.receivedStart = log.getPrefix(next.getGeneration());
+            }
+        }
+        return receivers.size();
+    }
+
     private void joinGeneration(CoordinatorSet next) throws IOException {
         history.saveChanges();
         history.startGeneration(next);
-        ModelEntry start = log.getPrefix(next.getGeneration());
+        ModelEntry start = log.getIndex() < 0 ? receivedStart : log.getPrefix(next.getGeneration());
         log = start.state.getLineage().position().equals(next.start()) ? start : ModelEntry.EMPTY_LOG;
+        raiseTerm(log.termIndex.getTerm());
         history.recordLogReset();
         openNode();
         if (next.members().get(id).bootId() == bootId
@@ -424,6 +447,11 @@ final class ModelCoordinator {
             return true;
         }
         Set<Integer> missingIds = simulation.reportPositions(this);
+        int workerCount = log.state.getWorkers().size();
+        if (simulation.plantedFault == PlantedFault.SURVEY_IGNORES_DOMINANT_ZONE && workerCount > 0) {
+            return missingIds.size() < Math.min(log.state.getReplicationFactor(), Math.ceilDiv(workerCount, 2))
+                    || !getQuorums().spansZones(log.state, missingIds);
+        }
         return getQuorums().completesSurvey(log.state, List.copyOf(log.state.getWorkers()), missingIds);
     }
 

@@ -315,7 +315,7 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         // The storage keeps the term that it has loaded, as it keeps term 0 after a failed stat.
         Files.writeString(files.getTermFile(), "term=1000\nvotedFor=1\n");
         RaftStateMachine machine = new RaftStateMachine(
-                files, 0, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {});
+                files, 0, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {}, () -> false);
 
         assertThatThrownBy(() ->
                         machine.initialize(division.getRaftServer(), CatalogFiles.GROUP_ID, division.getRaftStorage()))

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -88,7 +89,7 @@ class StoredLogTest {
     @Test
     void failureToListOrOpenAFileIsNotTakenForItsAbsence() throws IOException {
         RaftStateMachine machine = new RaftStateMachine(
-                files, 0, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {});
+                files, 0, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {}, () -> false);
         Files.delete(files.getSnapshotDirectory());
         Files.writeString(files.getSnapshotDirectory(), "not a directory");
 
@@ -134,6 +135,24 @@ class StoredLogTest {
     }
 
     @Test
+    void snapshotWaitsForAFollowerThatIsCatchingUp() throws IOException {
+        AtomicBoolean isCatchingUp = new AtomicBoolean(true);
+        RaftStateMachine machine = new RaftStateMachine(
+                files,
+                0,
+                new LogSyncer(files, -1),
+                new UnconfirmedChanges(() -> 0),
+                _ -> {},
+                () -> {},
+                isCatchingUp::get);
+        machine.notifyTermIndexUpdated(1, RaftSettings.SNAPSHOT_INTERVAL_ENTRIES);
+
+        assertThat(machine.isSnapshotDue()).isFalse();
+        isCatchingUp.set(false);
+        assertThat(machine.isSnapshotDue()).isTrue();
+    }
+
+    @Test
     void snapshotThatCannotBeWrittenIsSentFromMemory() throws IOException {
         RaftStateMachine machine = new RaftStateMachine(
                 new CatalogFiles(directory.resolve("missing")),
@@ -141,7 +160,8 @@ class StoredLogTest {
                 new LogSyncer(files, -1),
                 new UnconfirmedChanges(() -> 0),
                 _ -> {},
-                () -> {});
+                () -> {},
+                () -> false);
         machine.notifyTermIndexUpdated(1, 5);
 
         SnapshotSource snapshot = await().atMost(CatalogCluster.TIMEOUT)

@@ -520,7 +520,30 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertThat(commit.join()).isTrue();
     }
 
-    @ExpectedToFail("the old worker's answer completes the survey")
+    @Test
+    void copiedDirectoriesOfACoordinatorAndOfTheWitnessLoseNoCommit() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(1, 2);
+        Map<Path, byte[]> oldDisk = cluster.copyDisk(1);
+        CatalogPosition oldPosition = worker.savedPosition;
+        cluster.startNodes(1);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0, 1);
+        cluster.restoreDisk(1, oldDisk);
+        worker.savedPosition = oldPosition;
+        worker.isCopy = true;
+
+        cluster.startNodes(1, 2);
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            assertThat(cluster.getCatalog(2).getStatus().getVoter()).isFalse();
+            return cluster.getCatalog(2).getNode().findWitnessShortage().isPresent();
+        });
+        cluster.startNodes(0);
+        assertUserExists("acknowledged", 0, 1, 2);
+    }
+
+    @ExpectedToFail("a worker on an old image of its whole disk cannot tell, and its answer completes the survey")
     @Test
     void oldDisksOfACoordinatorAndOfTheWitnessLoseNoCommit() throws IOException {
         startClusterWithWorker(3);

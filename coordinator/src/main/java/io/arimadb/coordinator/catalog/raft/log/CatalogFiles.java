@@ -58,6 +58,15 @@ public record CatalogFiles(Path directory) {
         return getTransferDirectory().resolve("snapshot-received");
     }
 
+    /** Returns the snapshot that a new coordinator has received before {@code generation} has started. */
+    public Path getStartFile(long generation) {
+        return directory.resolve("start-" + generation);
+    }
+
+    public Path getPartialStartFile(int senderId) {
+        return directory.resolve("snapshot-start-%d.tmp".formatted(senderId));
+    }
+
     /** Deletes the snapshots that were not completely written or received. */
     public void deleteTemporaryFiles() throws IOException {
         for (Path file : listFiles(directory)) {

@@ -13,12 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Brings a log that no server has open into the generation of its disk history. Ratis takes its members from the entries, so none of an
- * earlier generation may remain: the log becomes the snapshot of the start, or empty if it lacks that record. A crash repeats the steps.
+ * earlier generation may remain: the log becomes the snapshot of the start, or empty if it lacks that record and none was received. A crash repeats the steps.
  */
 public record GenerationStart(CatalogFiles files, DiskHistoryStore history) {
     private static final Logger LOGGER = LoggerFactory.getLogger(GenerationStart.class);
@@ -39,11 +40,14 @@ public record GenerationStart(CatalogFiles files, DiskHistoryStore history) {
             resetLog(log, history.getCoordinators());
         }
         history.recordLogReset();
+        Files.deleteIfExists(files.getStartFile(history.getCoordinators().getGeneration()));
         return new StoredLog(files);
     }
 
     private void resetLog(StoredLog log, CoordinatorSet coordinators) throws IOException {
-        CatalogState state = log.replayUpTo(coordinators.getGeneration());
+        CatalogState state = log.getLastEntry().getIndex() < 0
+                ? loadReceivedStart(coordinators)
+                : log.replayUpTo(coordinators.getGeneration());
         List<Path> earlierSnapshots = SnapshotFiles.listSnapshots(files);
         long lastIndex = -1;
         if (state.getLineage().position().equals(coordinators.start())) {
@@ -68,5 +72,16 @@ public record GenerationStart(CatalogFiles files, DiskHistoryStore history) {
             }
         }
         var _ = new LogSyncer(files, lastIndex);
+    }
+
+    /** Returns the empty state if no intact one was received. */
+    private CatalogState loadReceivedStart(CoordinatorSet coordinators) throws IOException {
+        Optional<CatalogState> state =
+                MessageFile.findIntact(() -> SnapshotFiles.readState(files.getStartFile(coordinators.getGeneration())));
+        if (state.isPresent()) {
+            MessageFile.createDirectories(files.getSnapshotDirectory());
+            LogRecovery.raiseTerm(files, coordinators.start().getTerm());
+        }
+        return state.orElse(CatalogState.EMPTY);
     }
 }

@@ -73,6 +73,23 @@ public final class LogRecovery {
         }
     }
 
+    /** Adopts {@code term} as a leader's message would. A damaged file is left to {@link #repairTermFile}. */
+    static void raiseTerm(CatalogFiles files, long term) throws IOException {
+        long storedTerm = readTerm(files).orElse(0L);
+        if (storedTerm >= 0 && storedTerm < term) {
+            MessageFile.createDirectories(files.getSegmentDirectory());
+            writeTermFile(files, term, "");
+        }
+    }
+
+    private static void writeTermFile(CatalogFiles files, long term, String votedId) throws IOException {
+        Path file = files.getTermFile();
+        Path temporaryFile = Files.writeString(
+                file.resolveSibling("raft-meta.tmp"), "term=%s%nvotedFor=%s%n".formatted(term, votedId));
+        MessageFile.syncPath(temporaryFile);
+        MessageFile.publishFile(temporaryFile, file);
+    }
+
     /** Returns nothing if the term file is absent, and -1 if it is damaged. */
     private static Optional<Long> readTerm(CatalogFiles files) throws IOException {
         Properties metadata = new Properties();
@@ -107,13 +124,10 @@ public final class LogRecovery {
     private void repairTermFile(TermIndex lastEntry) throws IOException {
         Path file = files.getTermFile();
         if (readTerm(files).map(term -> term < lastEntry.getTerm()).orElse(lastEntry.getIndex() >= 0)) {
-            Path temporaryFile = Files.writeString(
-                    file.resolveSibling("raft-meta.tmp"),
-                    "term=%s%nvotedFor=%s%n"
-                            .formatted(
-                                    Math.max(System.currentTimeMillis(), lastEntry.getTerm()), config.coordinatorId()));
-            MessageFile.syncPath(temporaryFile);
-            MessageFile.publishFile(temporaryFile, file);
+            writeTermFile(
+                    files,
+                    Math.max(System.currentTimeMillis(), lastEntry.getTerm()),
+                    Integer.toString(config.coordinatorId()));
             LOGGER.warn("Replaced the term file {}, which was damaged or older than the log", file);
         }
     }

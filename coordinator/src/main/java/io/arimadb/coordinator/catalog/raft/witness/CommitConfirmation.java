@@ -98,10 +98,11 @@ public final class CommitConfirmation {
                 || record.getCommand().getCommitTransaction().getBeginsNextTransaction();
     }
 
-    static ConfirmedCommit describeCommit(CatalogState state) {
+    public static ConfirmedCommit describeCommit(CatalogState state) {
         return ConfirmedCommit.newBuilder()
                 .setLogIndex(state.getLineage().position().getLogIndex())
                 .setLastWorkerId(state.getWorkers().size())
+                .setClusterVersion(state.getClusterVersion().number())
                 .build();
     }
 

@@ -15,6 +15,7 @@ import io.arimadb.rpc.proto.DiskHistory;
 import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,12 +37,15 @@ public final class DiskHistoryStore {
     /** Cluster version 1 reads it. */
     private static final MessageFile<StoredDiskHistory> FORMAT_OF_GENERATION_0 = FORMAT.withVersion(6);
 
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     private final Path file;
     private final int coordinatorId;
     private final DiskHistory.Builder history = DiskHistory.newBuilder();
     private final Object fileLock = new Object();
     private final boolean expectsSyncedIndex;
     private final boolean isNew;
+    private final int directoryId;
     private final Map<Integer, Long> logBounds = new HashMap<>();
     private final Map<CompletableFuture<Boolean>, Long> confirmationWatches = new IdentityHashMap<>();
     private long ownBootCount;
@@ -65,6 +69,7 @@ public final class DiskHistoryStore {
         resetCoordinators(saved.hasCoordinators() ? coordinators.members().size() : originalCount);
         expectsSyncedIndex = saved.getHasSyncedIndex();
         isNew = !saved.hasHistory();
+        directoryId = saved.getDirectoryId() != 0 ? saved.getDirectoryId() : RANDOM.nextInt() | 1;
         position = saved.getPosition();
         hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
@@ -94,6 +99,11 @@ public final class DiskHistoryStore {
         return coordinators;
     }
 
+    /** Returns a new id for a process, from which {@link #startGeneration} recognizes this directory after a restart. */
+    public long createBootId() {
+        return (long) directoryId << Integer.SIZE | Integer.toUnsignedLong(RANDOM.nextInt());
+    }
+
     /** Durably moves to the generation of {@code next}, whose logs are all reset, unless this history has it. No node may use this store yet. */
     public void startGeneration(CoordinatorSet next) throws IOException {
         synchronized (this) {
@@ -107,7 +117,9 @@ public final class DiskHistoryStore {
                     .filter(id -> id < bootCounts.size())
                     .forEach(id -> history.setBootCounts(id, bootCounts.get(id)));
             if (!keptIds.contains(coordinatorId)) {
-                ownBootCount = 0;
+                // The directory that the change has checked is not a lost disk. It may be an old one, as at any
+                // restart.
+                ownBootCount = next.members().get(coordinatorId).bootId() >> Integer.SIZE == directoryId ? 1 : 0;
             }
             history.setClusterId(next.start().getClusterId());
             recordClusterVersion(ClusterVersion.SECOND.number());
@@ -204,8 +216,10 @@ public final class DiskHistoryStore {
     }
 
     public synchronized void recordConfirmation(ConfirmedCommit commit) {
-        if (commit.getLogIndex() > history.getConfirmedCommit().getLogIndex()) {
-            history.setConfirmedCommit(commit);
+        ConfirmedCommit known = history.getConfirmedCommit();
+        if (commit.getLogIndex() > known.getLogIndex() || commit.getClusterVersion() > known.getClusterVersion()) {
+            history.setConfirmedCommit((commit.getLogIndex() > known.getLogIndex() ? commit : known)
+                    .toBuilder().setClusterVersion(Math.max(commit.getClusterVersion(), known.getClusterVersion())));
             completeWatches();
         }
     }
@@ -375,7 +389,7 @@ public final class DiskHistoryStore {
         }
     }
 
-    /** Makes {@link #removeLogBound} durable. If the disk accepts no new file, it overwrites the old one, which fits in a sector. */
+    /** Makes {@link #removeLogBound} durable. If the disk accepts no new file, it overwrites the old one, and changes only its first sector. */
     void saveBoundRemoval(int peerId) throws IOException {
         synchronized (fileLock) {
             try {
@@ -388,10 +402,12 @@ public final class DiskHistoryStore {
                         .build();
                 if (stored.containsLogBounds(peerId)) {
                     // The field's tag and length take one byte each.
-                    byte[] padding = new byte[stored.getSerializedSize() - reduced.getSerializedSize() - 2];
-                    stored = reduced.toBuilder()
-                            .setPadding(ByteString.copyFrom(padding))
-                            .build();
+                    ByteString padding = ChecksumPadding.findPadding(
+                            stored,
+                            stored.getSerializedSize() - reduced.getSerializedSize() - 2,
+                            candidate ->
+                                    reduced.toBuilder().setPadding(candidate).build());
+                    stored = reduced.toBuilder().setPadding(padding).build();
                 }
                 // Even if the bound is absent, since the failure may have been that of a sync.
                 getWriteFormat().overwriteFile(file, stored);
@@ -442,6 +458,7 @@ public final class DiskHistoryStore {
                 .setPosition(position)
                 .setHasLostEntries(hasLostEntries)
                 .setHasSyncedIndex(true)
+                .setDirectoryId(directoryId)
                 .putAllLogBounds(logBounds)
                 .build();
     }

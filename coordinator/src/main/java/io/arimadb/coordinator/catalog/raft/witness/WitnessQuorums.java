@@ -1,9 +1,14 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.ConfirmedCommit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +19,7 @@ import java.util.Set;
 /**
  * Which workers confirm a commit, and which complete a survey. A commit needs W workers, in two zones if there are at least three. A survey is
  * complete if the workers without an answer could not have confirmed a commit. So the two always share a worker, and neither needs a particular
- * zone. See journal/witness-zones.md.
+ * zone. A <em>dominant</em> zone leaves fewer than W workers outside it, and has further quorums from cluster version 3. See journal/witness-zones.md.
  */
 public record WitnessQuorums(boolean isSingleCoordinator) {
     /** With fewer, the loss of a zone would leave only one. */
@@ -69,10 +74,14 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
         Set<String> zones = new HashSet<>();
         Set<String> savedZones = new HashSet<>();
         boolean hasFormerZones = false;
+        List<WorkerEntry> witnesses = new ArrayList<>();
+        // The survey of a log from before the raise has only the other quorums.
+        boolean allowsDominantZone = allowsDominantZone(ClusterVersion.fromMessage(previous.getClusterVersion()));
         for (WorkerEntry worker : state.getWorkers()) {
             boolean hasChangedZone = worker.zoneVersion() > previous.getLogIndex();
             if (isWitness(worker) || (!isSingleCoordinator && worker.version() > previous.getLogIndex())) {
                 witnessCount++;
+                witnesses.add(worker);
                 zones.add(worker.zone());
                 hasFormerZones |= hasChangedZone;
             }
@@ -88,7 +97,8 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
                     && savedZones.size() < 2
                     && savedCount < witnessCount;
             if (worker.id() >= Math.min(lastKnownId, state.getWorkers().size())
-                    && (savedCount < requiredCount || lacksZone)) {
+                    && (savedCount < requiredCount || lacksZone)
+                    && !(allowsDominantZone && !hasFormerZones && isDominantZoneQuorum(state, witnesses, savedIds))) {
                 return false;
             }
         }
@@ -103,8 +113,51 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
 
     /** Returns whether the answers of all {@code witnesses} except {@code missingIds} account for every acknowledged commit. */
     public boolean completesSurvey(CatalogState state, List<WorkerEntry> witnesses, Set<Integer> missingIds) {
+        if (allowsDominantZone(state.getClusterVersion()) && isDominantZoneQuorum(state, witnesses, missingIds)) {
+            return false;
+        }
         return witnesses.size() - missingIds.size() >= getSurveyCount(state, witnesses.size())
                 || !spansZones(state, missingIds);
+    }
+
+    /** Returns whether the quorums of a dominant zone apply in addition to those that span two zones. */
+    boolean hasDominantZone(CatalogState state) {
+        return allowsDominantZone(state.getClusterVersion())
+                && needsTwoZones(state)
+                && isAnyZoneDominant(state, listWitnesses(state));
+    }
+
+    /** Returns whether {@code workerIds} include all workers outside one zone, and those span two zones. Such a quorum may have fewer than W. */
+    public boolean coversOtherZones(CatalogState state, Set<Integer> workerIds) {
+        return coversOtherZones(listWitnesses(state), workerIds);
+    }
+
+    private boolean coversOtherZones(List<WorkerEntry> witnesses, Set<Integer> workerIds) {
+        List<WorkerEntry> others = witnesses.stream()
+                .filter(worker -> !isWitness(worker) || !workerIds.contains(worker.id()))
+                .toList();
+        return countZones(others) <= 1 && countZones(witnesses) >= MIN_ZONE_COUNT;
+    }
+
+    /** The result holds for {@code witnesses} with any subset of their removed workers. */
+    private boolean isDominantZoneQuorum(CatalogState state, List<WorkerEntry> witnesses, Set<Integer> workerIds) {
+        long count = witnesses.stream()
+                .filter(worker -> isWitness(worker) && workerIds.contains(worker.id()))
+                .count();
+        return coversOtherZones(witnesses, workerIds)
+                || (count >= getConfirmationCount(state, witnesses.size()) && isAnyZoneDominant(state, witnesses));
+    }
+
+    /** The result holds for {@code witnesses} with any subset of their removed workers. */
+    private boolean isAnyZoneDominant(CatalogState state, List<WorkerEntry> witnesses) {
+        int minConfirmationCount = getConfirmationCount(
+                state, (int) witnesses.stream().filter(this::isWitness).count());
+        return witnesses.stream().collect(groupingBy(WorkerEntry::zone, counting())).values().stream()
+                .anyMatch(zoneSize -> witnesses.size() - zoneSize < minConfirmationCount);
+    }
+
+    private boolean allowsDominantZone(ClusterVersion version) {
+        return !isSingleCoordinator && version.isAtLeast(ClusterVersion.THIRD);
     }
 
     /** A single coordinator does not outlast the loss of its zone, so its witnesses may all be in one. */

@@ -49,6 +49,9 @@ public final class WorkerWitnesses {
 
     /** Describes the workers that must save a commit's position. */
     public String describeConfirmation(CatalogState state) {
+        if (quorums.hasDominantZone(state)) {
+            return getConfirmationCount(state) + " workers, or than all outside the largest zone,";
+        }
         return getConfirmationCount(state)
                 + (quorums.needsTwoZones(state) ? " workers in at least two zones" : " workers");
     }
@@ -58,12 +61,16 @@ public final class WorkerWitnesses {
      *
      * @param confirmed the last commit that this coordinator knows to be confirmed
      * @param peerReportedAddresses the {@link WitnessReports#getReportedAddresses} of the peer that requests the survey, if any
+     * @param excludesCopies whether a coordinator is missing, which may have the only log of a commit that a restored worker has forgotten
      */
     public Optional<String> findShortage(
-            CatalogState state, ConfirmedCommit confirmed, Map<String, String> peerReportedAddresses) {
+            CatalogState state,
+            ConfirmedCommit confirmed,
+            Map<String, String> peerReportedAddresses,
+            boolean excludesCopies) {
         List<WorkerEntry> workers = listCountedWitnesses(state);
         Set<Integer> answeringIds =
-                surveyWorkers(workers, List.of(reports.getReportedAddresses(), peerReportedAddresses));
+                surveyWorkers(workers, List.of(reports.getReportedAddresses(), peerReportedAddresses), excludesCopies);
         // A single coordinator registers workers before its survey ends, and those cannot stand in for the earlier
         // ones.
         int lastId = state.getWorkers().size();
@@ -89,10 +96,12 @@ public final class WorkerWitnesses {
         }
         String format = isSingleCoordinator()
                 ? "a single coordinator needs answers from %d workers%s to rule out an old disk, but has %d; start or decommission the missing workers"
-                : "a restart without all coordinators needs answers from %d workers%s, but has %d; start the missing coordinators or workers, or run 'arimadb recover'";
+                : "a restart without all coordinators needs answers from %d workers%s, but has %d, not counting copied data directories; start the missing coordinators or workers, or run 'arimadb recover'";
         return Optional.of(format.formatted(
                 quorums.getSurveyCount(state, workers.size()),
-                quorums.needsTwoZones(state) ? " or from all outside one zone" : "",
+                quorums.hasDominantZone(state)
+                        ? ", one of them outside the largest zone"
+                        : quorums.needsTwoZones(state) ? " or from all outside one zone" : "",
                 Sets.intersection(workerIds, answeringIds).size()));
     }
 
@@ -108,7 +117,8 @@ public final class WorkerWitnesses {
      * Reports the position of each worker that answers, and returns their ids. A worker's own report is no answer, since it may have
      * been created before the latest commit.
      */
-    private Set<Integer> surveyWorkers(List<WorkerEntry> workers, List<Map<String, String>> reportedAddresses) {
+    private Set<Integer> surveyWorkers(
+            List<WorkerEntry> workers, List<Map<String, String>> reportedAddresses, boolean excludesCopies) {
         record PositionCall(int workerId, NodeAddress address, ListenableFuture<CatalogPosition> reply) {}
         List<PositionCall> calls = workers.stream()
                 .flatMap(worker -> listAddresses(worker, reportedAddresses).stream()
@@ -123,9 +133,13 @@ public final class WorkerWitnesses {
         Set<Integer> answeringIds = new HashSet<>();
         for (PositionCall call : calls) {
             if (call.reply().state() == Future.State.SUCCESS) {
+                CatalogPosition position = call.reply().resultNow();
                 reports.reportPosition(
-                        "the worker at " + call.address(), call.reply().resultNow());
-                answeringIds.add(call.workerId());
+                        "the worker at " + call.address(),
+                        position.toBuilder().clearIsFromCopy().build());
+                if (!(excludesCopies && position.getIsFromCopy())) {
+                    answeringIds.add(call.workerId());
+                }
             }
         }
         return answeringIds;

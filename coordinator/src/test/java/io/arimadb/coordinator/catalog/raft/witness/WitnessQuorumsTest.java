@@ -7,9 +7,13 @@ import com.google.common.collect.Sets;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.WorkerEntry;
+import io.arimadb.coordinator.recovery.WorkerSurvey;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.ConfirmedCommit;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +21,8 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WitnessQuorumsTest {
     private static final WitnessQuorums QUORUMS = new WitnessQuorums(false);
@@ -68,25 +72,62 @@ class WitnessQuorumsTest {
             for (int id = 1; id <= workerCount; id++) {
                 registerWorker(catalog, id, drawZone(random));
             }
-            List<CatalogState> states = new ArrayList<>(List.of(catalog.read()));
-            for (int change = random.nextInt(4); change > 0; change--) {
-                changeWorker(catalog, random);
-                states.add(catalog.read());
-            }
-            CatalogState last = states.getLast();
-            for (Set<Integer> savedIds : Sets.powerSet(getIds(last))) {
-                if (QUORUMS.confirmsCommit(last, toConfirmed(states.getFirst()), savedIds)) {
-                    confirmationCount++;
-                    assertThat(states)
-                            .as("history %d, witnesses %s", history, savedIds)
-                            .noneMatch(state -> QUORUMS.completesSurvey(
-                                    state,
-                                    WitnessQuorums.listWitnesses(state),
-                                    Sets.intersection(getIds(state), savedIds)));
-                }
-            }
+            confirmationCount += checkIntersections(catalog, random);
         }
         assertThat(confirmationCount).isGreaterThan(1000);
+    }
+
+    /** The changes may also end or create the dominance. */
+    @ParameterizedTest
+    @CsvSource({"3, aaabc", "3, abaaca", "3, aaaabbc", "3, aaab", "4, aaaabbc", "5, aaaaabcd"})
+    void quorumsOfADominantZoneIntersectEverySurveyOfAnEarlierLog(int replicationFactor, String zones) {
+        Random random = new Random(1);
+        int confirmationCount = 0;
+        for (int history = 0; history < 60; history++) {
+            confirmationCount += checkIntersections(createCatalog(replicationFactor, zones), random);
+        }
+        assertThat(confirmationCount).isGreaterThan(200);
+    }
+
+    @Test
+    void workersOfADominantZoneConfirmACommit() {
+        CatalogState state = createCatalog(3, "aaabc").read();
+
+        assertThat(QUORUMS.confirmsCommit(state, toConfirmed(state), Set.of(1, 2, 3)))
+                .isTrue();
+    }
+
+    @Test
+    void dominantZoneCanBeReplacedWhileItIsLost() {
+        InMemoryCatalog catalog = createCatalog(3, "aaabc");
+        ConfirmedCommit previous = toConfirmed(catalog.read());
+        registerWorker(catalog, 6, "d");
+        catalog.execute(CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, 1));
+        catalog.execute(CatalogCommands.removeWorker(1));
+
+        assertThat(QUORUMS.confirmsCommit(catalog.read(), previous, Set.of(4, 5, 6)))
+                .isTrue();
+    }
+
+    /** A survey by release 0.6.0, or of a log from before the raise, would miss them. */
+    @Test
+    void quorumsOfADominantZoneNeedAConfirmedRaiseToVersion3() {
+        CatalogState state = createCatalog(3, "aaabc").read();
+        ConfirmedCommit previous = toConfirmed(state).toBuilder()
+                .setClusterVersion(ClusterVersion.SECOND.number())
+                .build();
+
+        assertThat(QUORUMS.confirmsCommit(state, previous, Set.of(4, 5))).isFalse();
+        assertThat(QUORUMS.confirmsCommit(state, previous, Set.of(1, 2, 3))).isFalse();
+    }
+
+    @Test
+    void recoveryHasNoQuorumWithoutTheWorkersOutsideADominantZone() {
+        CatalogState state = createCatalog(3, "aaabc").read();
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 2, 3), Set.of(), List.of("4", "5"));
+
+        assertThat(survey.acceptWorkerLoss(state).failures()).hasSize(2);
     }
 
     @Test
@@ -108,14 +149,34 @@ class WitnessQuorumsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a quorum needs more workers than the other zones have",
-            withExceptions = AssertionError.class)
     void lossOfAZoneWithMostWorkersBlocksNoCommit() {
         CatalogState state = createCatalog(3, "aaabc").read();
 
         assertThat(QUORUMS.confirmsCommit(state, toConfirmed(state), Set.of(4, 5)))
                 .isTrue();
+    }
+
+    /** Changes some workers, and returns the number of sets of witnesses that then confirm a commit. */
+    private static int checkIntersections(InMemoryCatalog catalog, Random random) {
+        List<CatalogState> states = new ArrayList<>(List.of(catalog.read()));
+        for (int change = random.nextInt(4); change > 0; change--) {
+            changeWorker(catalog, random);
+            states.add(catalog.read());
+        }
+        CatalogState last = states.getLast();
+        int confirmationCount = 0;
+        for (Set<Integer> savedIds : Sets.powerSet(getIds(last))) {
+            if (QUORUMS.confirmsCommit(last, toConfirmed(states.getFirst()), savedIds)) {
+                confirmationCount++;
+                assertThat(states)
+                        .as("witnesses %s of %s", savedIds, last.getWorkers())
+                        .noneMatch(state -> QUORUMS.completesSurvey(
+                                state,
+                                WitnessQuorums.listWitnesses(state),
+                                Sets.intersection(getIds(state), savedIds)));
+            }
+        }
+        return confirmationCount;
     }
 
     private static void changeWorker(InMemoryCatalog catalog, Random random) {
@@ -148,10 +209,7 @@ class WitnessQuorumsTest {
     }
 
     private static ConfirmedCommit toConfirmed(CatalogState state) {
-        return ConfirmedCommit.newBuilder()
-                .setLogIndex(state.getLogIndex())
-                .setLastWorkerId(state.getWorkers().size())
-                .build();
+        return CommitConfirmation.describeCommit(state);
     }
 
     private static Set<Integer> getIds(CatalogState state) {
