@@ -8,6 +8,9 @@
 
 **Fix.** `Schedule.getKeyAfter` counts the slots at a fixed offset up to each clock change, and continues at the new one. Stored schedules are unchanged, so stored models get the right times too.
 
+The fix's tester found the same mistake in the inference: the omitted slots counted as missing rows, so a fit on the morning after the change chose the schedule in UTC, and every later night was an hour late.
+They now count as neither rows nor skips. A model that was fitted on such a morning must be fitted again.
+
 **Cost.** One lookup of the next clock change for each step, which was not timed.
 
 **Test.** `ScheduleTest.nightScheduleFollowsElapsedTimeAcrossClockChanges`, in four zones over two years.

@@ -4,7 +4,9 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,9 +14,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Schedule} that explains the times that the last rows of a series skip. */
@@ -104,10 +108,32 @@ public final class ScheduleInference {
                 .map(key -> LongMath.saturatedSubtract(lastIndex, grid.getIndex(key)))
                 .filter(age -> age >= 0 && age < timeCount)
                 .forEach(age -> rowAges.set((int) age));
+        BitSet skipAges = new BitSet(timeCount);
+        skipAges.set(0, timeCount);
+        skipAges.andNot(rowAges);
+        listNonexistentIndexes(grid, lastIndex - timeCount + 1, lastIndex)
+                .forEach(index -> skipAges.clear((int) (lastIndex - index)));
         return Arrays.stream(cycleLengths)
-                .mapToObj(length -> createCandidate(grid, length, lastIndex, rowAges, timeCount))
+                .mapToObj(length -> createCandidate(grid, length, lastIndex, rowAges, skipAges, timeCount))
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    /** Returns the indexes from {@code firstIndex} to {@code lastIndex} whose local times a clock change omits. */
+    private static LongStream listNonexistentIndexes(TimeGrid grid, long firstIndex, long lastIndex) {
+        if (!grid.hasClockChanges()) {
+            return LongStream.empty();
+        }
+        ZoneRules rules = grid.getZone().getRules();
+        Instant end = TimeGrid.toInstant(grid.getKey(lastIndex));
+        return Stream.iterate(
+                        rules.nextTransition(TimeGrid.toInstant(grid.getKey(firstIndex))),
+                        change -> change != null && !change.getInstant().isAfter(end),
+                        change -> rules.nextTransition(change.getInstant()))
+                .mapToLong(change -> TimeUnit.SECONDS.toMicros(change.toEpochSecond()))
+                .flatMap(key -> LongStream.rangeClosed(grid.getIndex(key - 1), grid.getIndex(key)))
+                .filter(index ->
+                        index >= firstIndex && index <= lastIndex && grid.getIndex(grid.getKey(index)) != index);
     }
 
     private static LongStream listCycleLengths(TimeGrid grid, long[] runStartKeys) {
@@ -130,9 +156,10 @@ public final class ScheduleInference {
      * Schedules the slots that have a row in at least half of their cycles.
      *
      * @param rowAges for each row, the number of grid times from it to {@code lastIndex}
+     * @param skipAges the same for each existing grid time without a row
      */
     private static Optional<Candidate> createCandidate(
-            TimeGrid grid, int cycleLength, long lastIndex, BitSet rowAges, int timeCount) {
+            TimeGrid grid, int cycleLength, long lastIndex, BitSet rowAges, BitSet skipAges, int timeCount) {
         ImmutableIntArray.Builder runBounds = ImmutableIntArray.builder();
         boolean inRun = false;
         int mismatchCount = 0;
@@ -141,7 +168,7 @@ public final class ScheduleInference {
             int skipCount = 0;
             for (int age = Math.floorMod(lastIndex - slot, cycleLength); age < timeCount; age += cycleLength) {
                 rowCount += rowAges.get(age) ? 1 : 0;
-                skipCount += rowAges.get(age) ? 0 : 1;
+                skipCount += skipAges.get(age) ? 1 : 0;
             }
             // A slot that is seen only once cannot tell a closing time from an outage.
             mismatchCount += rowCount + skipCount == 1 ? skipCount : Math.min(rowCount, skipCount);
@@ -152,9 +179,9 @@ public final class ScheduleInference {
         }
         ImmutableIntArray bounds = (inRun ? runBounds.add(cycleLength) : runBounds).build();
         int rowCount = rowAges.cardinality();
-        boolean isValid = rowCount < timeCount
+        boolean isValid = !skipAges.isEmpty()
                 && bounds.length() <= 2 * MAX_RUN_COUNT
-                && mismatchCount <= MAX_MISMATCH * Math.min(rowCount, timeCount - rowCount);
+                && mismatchCount <= MAX_MISMATCH * Math.min(rowCount, skipAges.cardinality());
         return isValid
                 ? Optional.of(new Candidate(new Schedule(grid, cycleLength, bounds), (double) mismatchCount / rowCount))
                 : Optional.empty();

@@ -9,10 +9,12 @@ import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.model.readings.TimeGrid;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -154,6 +156,19 @@ class ScheduleTest {
                         .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
                         .toArray())
                 .isEqualTo(expectedKeys);
+        ZoneRules rules = ZoneId.of(zoneId).getRules();
+        Instant change = rules.nextTransition(start.toInstant()).getInstant();
+        for (Instant time : List.of(change, rules.nextTransition(change).getInstant())) {
+            int changeRow = (int) Arrays.stream(keys)
+                    .filter(key -> key < time.getEpochSecond() * 1_000_000)
+                    .count();
+            for (int endRow = changeRow - 2; endRow < changeRow + 30; endRow++) {
+                assertThat(ScheduleInference.chooseSchedule(grid, Arrays.copyOf(keys, endRow), ZoneId.of(zoneId))
+                                .getKeyAfter(keys[endRow - 1], 100))
+                        .as("a fit of the rows up to %s", TimeGrid.toInstant(keys[endRow - 1]))
+                        .isEqualTo(keys[endRow + 99]);
+            }
+        }
         assertThat(IntStream.range(rowCount - 1, keys.length - 1)
                         .mapToLong(row -> schedule.getKeyAfter(keys[row] - 3_000_000, 1))
                         .toArray())
