@@ -36,3 +36,8 @@ I fitted 480 plain orders up to `(4,1,3)` to 96 of the survey's series, of 4,200
 | Over 10 | 0 | 39 |
 
 The [losses of the spectral starts](spectral-starts.md) are too rare for so few fits. I did not change the starting rule: the exact exploration loses as often as it wins, takes two to six times as long, and would change the bits of complete series.
+
+## Bits and time of the fixes
+
+72 fits of the survey's dirty series at estimator version 2, with six orders and up to 140,000 rows, kept their bits and pass counts. Twelve regressions of 200 to 300,000 rows at version 3 took no more passes than before, and
+0.8 to 1.2 times the processor time, on a loaded machine.

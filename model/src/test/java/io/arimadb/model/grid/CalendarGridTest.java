@@ -67,7 +67,9 @@ class CalendarGridTest {
                     .plan();
 
             assertThat(plan.columns().formatInterval(plan.grid())).isEqualTo(expectedInterval);
-            assertThat(plan.warning()).startsWith("gap after time " + times[4] + " (1 gap and 1 missing reading");
+            assertThat(plan.warning())
+                    .startsWith(
+                            "gap after time " + plan.columns().formatKey(times[4]) + " (1 gap and 1 missing reading");
             assertThat(listTimesAfter(plan.grid(), times[rowCount - 1], STEP_COUNT))
                     .isEqualTo(Arrays.copyOfRange(times, rowCount, times.length));
         }

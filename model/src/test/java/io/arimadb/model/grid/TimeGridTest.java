@@ -112,7 +112,7 @@ class TimeGridTest {
 
         assertThat(plan.columns().formatInterval(plan.grid())).isEqualTo(interval);
         assertThat(plan.statistics().missingCount()).isEqualTo(2);
-        assertThat(plan.warning()).startsWith("gap after time " + calendar.applyAsLong(49));
+        assertThat(plan.warning()).startsWith("gap after time " + plan.columns().formatKey(calendar.applyAsLong(49)));
         assertThat(IntStream.rangeClosed(1, 70)
                         .mapToLong(step -> plan.grid().getKeyAfter(keys[117], step))
                         .toArray())
