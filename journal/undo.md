@@ -24,7 +24,7 @@ The price is the meaning of `as_of`: rows appended between it and the next remov
 - **Evicting the oldest point** at the limit would let a job that corrects one day a second push out a DROP in under two minutes. The point with the fewest removed rows goes instead.
 - **Replay.** A log of an earlier release has already released the blocks of its drops, so its records create no points.
 - **Shared blocks.** A block used to belong to one table, and a reader pins a table. The catalog now counts the tables of a block that a restore has shared. The last one retires it for all, and
-  any older pin then holds it. It also counts as needed for a recovery, since another of its tables may have compacted it; while a coordinator is down, it is therefore kept even on a full disk.
+  any older pin then holds it. It counts as needed for a recovery if any of its tables has compacted it, and [before cluster version 3](bugs/catalog/shared-block-always-retained.md) always.
 - **Disk pressure at 75%.** Clustering and repair stop at 80%. With the same threshold they would stall just below it, beside rows that nobody needs. A threshold of 50% would leave room for any clustering,
   but a cluster that is half full would have no undo. The 10 s of grace before a file is deleted run while a point retains it, so space returns in the next round.
 - **A limit on the number of points does not bound the heap.** A dropped table shares its tombstones and series ids with nothing. After 76 drops of tables with 80,000 tombstones each, a coordinator with

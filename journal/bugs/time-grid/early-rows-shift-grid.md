@@ -16,6 +16,10 @@ which `GridOptions` now carries to every place that puts rows on a grid.
 
 Some rows fit both readings, and count as late: 20 seconds before minute 17 is also 40 seconds after minute 16.
 
+**Stored models.** A model of one series stores its grid, and keeps it. A model with a `series_mode` stores only the interval, and infers each series' phase when it forecasts, so it gets this fix when the cluster version is raised.
+A tester's pooled model of 0.6.0, on daily readings that are 1 to 3 s before midnight, moved from `2024-10-27 23:59` to `2024-10-28 00:00`, with the same values. The earlier time is this bug: it has the date before the one that it forecasts.
+Inferring with the fit's version would keep the bug for every later series too, so the change stays, and the tester's script, which expects equal times, rejects a right behavior.
+
 **Test.** `EarlyRowsTest` mirrors five kinds of delay, and checks that version 2 keeps its grid.
 
 **Cost.** One more pass over the sample of at most 4,096 times. Rows that are 31 to 59 seconds late for 23:59 can now get midnight, and need `time_origin`.

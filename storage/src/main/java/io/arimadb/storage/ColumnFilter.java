@@ -42,8 +42,9 @@ public record ColumnFilter(int columnIndex, List<RankRange> ranks, boolean match
         boolean isFloatingPoint = column.getType().isFloatingPoint();
         boolean isSearched = ranks.size() > MAX_PASS_COUNT && !isFloatingPoint;
         for (int index = 0; isSearched && index < matches.length; index++) {
-            matches[index] =
-                    index > 0 && values[index] == values[index - 1] ? matches[index - 1] : containsRank(values[index]);
+            matches[index] = index > 0 && values[index] == values[index - 1]
+                    ? matches[index - 1]
+                    : overlapsRanks(values[index], values[index]);
         }
         for (RankRange range : isSearched ? List.<RankRange>of() : ranks) {
             long firstRank = range.firstRank();
@@ -57,8 +58,9 @@ public record ColumnFilter(int columnIndex, List<RankRange> ranks, boolean match
         return matches;
     }
 
-    private boolean containsRank(long rank) {
-        int index = Collections.binarySearch(Lists.transform(ranks, RankRange::lastRank), rank);
-        return index >= 0 || (-index - 1 < ranks.size() && ranks.get(-index - 1).firstRank() <= rank);
+    /** Returns whether a rank from {@code firstRank} to {@code lastRank} matches. */
+    public boolean overlapsRanks(long firstRank, long lastRank) {
+        int index = Collections.binarySearch(Lists.transform(ranks, RankRange::lastRank), firstRank);
+        return index >= 0 || (-index - 1 < ranks.size() && ranks.get(-index - 1).firstRank() <= lastRank);
     }
 }

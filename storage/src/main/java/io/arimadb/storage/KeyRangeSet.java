@@ -80,6 +80,11 @@ public record KeyRangeSet(List<KeyRange> ranges) implements KeySet {
     }
 
     @Override
+    public TimeRange spanTimes(KeyCodec codec) {
+        return ranges.stream().map(codec::decodeRange).reduce(TimeRange::span).orElseThrow();
+    }
+
+    @Override
     public boolean isEmpty() {
         return ranges.isEmpty();
     }

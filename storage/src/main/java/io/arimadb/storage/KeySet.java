@@ -11,6 +11,9 @@ public sealed interface KeySet permits KeyRangeSet, SeriesKeys {
     /** Returns exactly the ordinals of the members. */
     KeyRangeSet decodeOrdinals(KeyCodec codec);
 
+    /** Returns a range that encloses the times of the members, of which there must be one. */
+    TimeRange spanTimes(KeyCodec codec);
+
     /** As {@link #findFirstRange}, for the part of {@code bounds} after {@code key}, which is not before it. */
     default @Nullable KeyRange findRangeAfter(long key, KeyRange bounds) {
         return key < bounds.lastKey() ? findFirstRange(new KeyRange(key + 1, bounds.lastKey())) : null;

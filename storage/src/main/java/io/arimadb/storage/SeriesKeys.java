@@ -44,6 +44,13 @@ public record SeriesKeys(KeyCodec codec, KeyRangeSet ordinals, KeyRangeSet units
         return units.isEmpty() ? KeyRangeSet.EMPTY : ordinals;
     }
 
+    @Override
+    public TimeRange spanTimes(KeyCodec keyCodec) {
+        return new TimeRange(
+                units.ranges().getFirst().firstKey() * codec.timeStep(),
+                units.ranges().getLast().lastKey() * codec.timeStep());
+    }
+
     /** The result lies in one partition. */
     @Override
     public @Nullable KeyRange findFirstRange(KeyRange bounds) {

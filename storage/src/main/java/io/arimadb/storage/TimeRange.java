@@ -17,6 +17,10 @@ public record TimeRange(long firstTime, long lastTime) {
         return firstTime <= other.lastTime && other.firstTime <= lastTime;
     }
 
+    public boolean encloses(TimeRange other) {
+        return firstTime <= other.firstTime && other.lastTime <= lastTime;
+    }
+
     /** Returns the smallest range that encloses this range and {@code other}. */
     public TimeRange span(TimeRange other) {
         return new TimeRange(Math.min(firstTime, other.firstTime), Math.max(lastTime, other.lastTime));

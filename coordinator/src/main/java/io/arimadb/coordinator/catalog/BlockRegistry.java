@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.storage.BlockId;
@@ -11,22 +12,25 @@ import org.pcollections.TreePMap;
 /**
  * The locations of all blocks that are in a table, retired, or registered by an open transaction.
  *
- * @param tableCountsBySharedId for each block that a restored table has had, the number of tables that list it, unless that is 0
+ * @param sharingsById for each block that a restored table has had, while any table lists it
  */
 record BlockRegistry(
         PSortedMap<BlockId, List<Integer>> replicas,
         PSortedMap<BlockId, RetiredBlock> retired,
         PSortedMap<Long, PSortedMap<BlockId, UncommittedBlock>> uncommittedByTransactionId,
-        PSortedMap<BlockId, Integer> tableCountsBySharedId) {
+        PSortedMap<BlockId, Sharing> sharingsById) {
     static final BlockRegistry EMPTY =
             new BlockRegistry(TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
 
+    /**
+     * @param tableCount the number of tables that list the block
+     * @param mayHaveMovedRows whether one of the tables that no longer list it may have moved its rows to other blocks
+     */
+    record Sharing(int tableCount, boolean mayHaveMovedRows) {}
+
     BlockRegistry putReplicas(BlockId blockId, List<Integer> workerIds) {
         return new BlockRegistry(
-                replicas.plus(blockId, List.copyOf(workerIds)),
-                retired,
-                uncommittedByTransactionId,
-                tableCountsBySharedId);
+                replicas.plus(blockId, List.copyOf(workerIds)), retired, uncommittedByTransactionId, sharingsById);
     }
 
     BlockRegistry putUncommittedBlock(UncommittedBlock block) {
@@ -60,45 +64,50 @@ record BlockRegistry(
                                 getUncommittedBlocks(transactionId).keySet()),
                         retired,
                         result.uncommittedByTransactionId.minus(transactionId),
-                        tableCountsBySharedId);
+                        sharingsById);
             }
         }
         return result;
     }
 
     /** Records that a restored table lists the block, which another table lists too or has retired. */
-    BlockRegistry shareBlock(BlockId blockId) {
-        int tableCount = retired.containsKey(blockId) ? 0 : tableCountsBySharedId.getOrDefault(blockId, 1);
-        return withTableCount(blockId, tableCount + 1);
+    BlockRegistry shareBlock(BlockId blockId, ClusterVersion clusterVersion) {
+        RetiredBlock block = retired.get(blockId);
+        Sharing sharing = block != null
+                ? new Sharing(0, block.isNeededForRecovery())
+                : sharingsById.getOrDefault(blockId, new Sharing(1, false));
+        // The snapshots of earlier versions do not record whether the rows have moved.
+        return withSharing(
+                blockId,
+                new Sharing(
+                        sharing.tableCount + 1,
+                        sharing.mayHaveMovedRows || !clusterVersion.isAtLeast(ClusterVersion.THIRD)));
     }
 
-    BlockRegistry withTableCount(BlockId blockId, int tableCount) {
+    BlockRegistry withSharing(BlockId blockId, Sharing sharing) {
         return new BlockRegistry(
                 replicas,
                 retired.minus(blockId),
                 uncommittedByTransactionId,
-                tableCount == 0
-                        ? tableCountsBySharedId.minus(blockId)
-                        : tableCountsBySharedId.plus(blockId, tableCount));
+                sharing.tableCount == 0 ? sharingsById.minus(blockId) : sharingsById.plus(blockId, sharing));
     }
 
     /** Records that a table no longer lists the block. The last table of a shared block retires it for all of them. */
     BlockRegistry removeFromTable(RetiredBlock block) {
-        Integer tableCount = tableCountsBySharedId.get(block.id());
-        if (tableCount == null) {
+        Sharing sharing = sharingsById.get(block.id());
+        if (sharing == null) {
             return retireBlock(block);
         }
-        BlockRegistry result = withTableCount(block.id(), tableCount - 1);
-        // Another table may have compacted it.
-        return tableCount > 1
+        boolean mayHaveMovedRows = sharing.mayHaveMovedRows || block.isNeededForRecovery();
+        BlockRegistry result = withSharing(block.id(), new Sharing(sharing.tableCount - 1, mayHaveMovedRows));
+        return sharing.tableCount > 1
                 ? result
-                : result.retireBlock(
-                        new RetiredBlock(block.id(), RetiredBlock.SHARED_TABLE_ID, block.lastTransactionId(), true));
+                : result.retireBlock(new RetiredBlock(
+                        block.id(), RetiredBlock.SHARED_TABLE_ID, block.lastTransactionId(), mayHaveMovedRows));
     }
 
     BlockRegistry retireBlock(RetiredBlock block) {
-        return new BlockRegistry(
-                replicas, retired.plus(block.id(), block), uncommittedByTransactionId, tableCountsBySharedId);
+        return new BlockRegistry(replicas, retired.plus(block.id(), block), uncommittedByTransactionId, sharingsById);
     }
 
     BlockRegistry markUnlisted(BlockId blockId) {
@@ -110,7 +119,7 @@ record BlockRegistry(
 
     BlockRegistry releaseBlock(BlockId blockId) {
         return new BlockRegistry(
-                replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId, tableCountsBySharedId);
+                replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId, sharingsById);
     }
 
     BlockRegistry changeReplicas(CatalogCommand.ChangeReplicas.Change change, WorkerRegistry workers) {
@@ -136,7 +145,7 @@ record BlockRegistry(
                 blocks.isEmpty()
                         ? uncommittedByTransactionId.minus(transactionId)
                         : uncommittedByTransactionId.plus(transactionId, blocks),
-                tableCountsBySharedId);
+                sharingsById);
     }
 
     private static List<Integer> uniteWorkers(Stream<Integer> first, List<Integer> second) {

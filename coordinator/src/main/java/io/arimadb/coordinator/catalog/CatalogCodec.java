@@ -187,8 +187,11 @@ public final class CatalogCodec {
     private static StoredCatalog.BlockLocation encodeLocation(CatalogState state, BlockId blockId) {
         StoredCatalog.BlockLocation.Builder message = StoredCatalog.BlockLocation.newBuilder()
                 .setId(BlockMessages.toMessage(blockId))
-                .setSharingTableCount(state.blocks.tableCountsBySharedId().getOrDefault(blockId, 0))
                 .addAllWorkerIds(state.getReplicas(blockId));
+        BlockRegistry.Sharing sharing = state.blocks.sharingsById().get(blockId);
+        if (sharing != null) {
+            message.setSharingTableCount(sharing.tableCount()).setHasUnmovedRows(!sharing.mayHaveMovedRows());
+        }
         RetiredBlock retired = state.blocks.retired().get(blockId);
         if (retired != null) {
             message.setRetiredTableId(retired.tableId())
@@ -204,7 +207,9 @@ public final class CatalogCodec {
     private static BlockRegistry addLocation(BlockRegistry blocks, StoredCatalog.BlockLocation message) {
         BlockId blockId = BlockMessages.fromMessage(message.getId());
         BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList())
-                .withTableCount(blockId, message.getSharingTableCount());
+                .withSharing(
+                        blockId,
+                        new BlockRegistry.Sharing(message.getSharingTableCount(), !message.getHasUnmovedRows()));
         if (message.hasUncommittedTableName()) {
             return extended.putUncommittedBlock(new UncommittedBlock(
                     blockId, message.getUncommittedTableName(), message.getUncommittedByteCount()));

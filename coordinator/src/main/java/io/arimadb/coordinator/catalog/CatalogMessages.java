@@ -20,6 +20,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.TimeResolution;
 import java.util.Collection;
 import java.util.Iterator;
@@ -132,7 +133,20 @@ public final class CatalogMessages {
                 message.getByteCount(),
                 BlockMessages.fromMessage(message.getKeyRange()),
                 commitOrder,
-                message.hasOrdinals() ? BlockMessages.fromMessage(message.getOrdinals()) : KeyRange.ALL);
+                message.hasOrdinals() ? BlockMessages.fromMessage(message.getOrdinals()) : KeyRange.ALL,
+                message.hasTimes() ? BlockMessages.toTimeRange(message.getTimes()) : TimeRange.ALL);
+    }
+
+    /** Returns {@code block}, whose rows come from {@code sources}, with their times if those are known. */
+    public static WrittenBlock inheritTimes(WrittenBlock block, List<BlockEntry> sources) {
+        return sources.stream()
+                .map(BlockEntry::times)
+                .reduce(TimeRange::span)
+                .filter(times -> !times.equals(TimeRange.ALL))
+                .map(times -> block.toBuilder()
+                        .setTimes(BlockMessages.toTimeMessage(times))
+                        .build())
+                .orElse(block);
     }
 
     static TableSchema toSchema(StoredSchema message) {

@@ -200,6 +200,9 @@ public final class TableCodec {
                 .setRowCount(block.rowCount())
                 .setByteCount(block.byteCount())
                 .setRange(encodeRange(block.keyRange(), block.commitOrder()));
+        if (block.hasTimes()) {
+            message.setTimes(BlockMessages.toTimeMessage(block.times()));
+        }
         return (block.hasOrdinals() ? message.setOrdinals(BlockMessages.toMessage(block.ordinals())) : message).build();
     }
 
@@ -210,7 +213,8 @@ public final class TableCodec {
                 message.getByteCount(),
                 decodeRange(message.getRange()),
                 decodeOrder(message.getRange()),
-                message.hasOrdinals() ? BlockMessages.fromMessage(message.getOrdinals()) : KeyRange.ALL);
+                message.hasOrdinals() ? BlockMessages.fromMessage(message.getOrdinals()) : KeyRange.ALL,
+                message.hasTimes() ? BlockMessages.toTimeRange(message.getTimes()) : TimeRange.ALL);
     }
 
     private static StoredTable.OrderedRange encodeRange(KeyRange range, CommitOrder order) {

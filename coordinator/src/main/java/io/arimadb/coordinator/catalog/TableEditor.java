@@ -343,6 +343,7 @@ final class TableEditor {
     private TableSnapshot addBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
         PSortedMap<BlockId, BlockEntry> manifest = table.blocksById();
         boolean storesOrdinals = previous.getClusterVersion().isAtLeast(ClusterVersion.SECOND);
+        boolean storesTimes = previous.getClusterVersion().isAtLeast(ClusterVersion.THIRD);
         for (WrittenBlock block : blocks) {
             if (!isPreview && next.workers.isAnyRemoved(block.getReplicaWorkerIdsList())) {
                 throw new ArimadbException(
@@ -350,8 +351,14 @@ final class TableEditor {
                         "one of workers %s was decommissioned during a write to table \"%s\""
                                 .formatted(block.getReplicaWorkerIdsList(), table.name()));
             }
-            BlockEntry entry = CatalogMessages.toBlockEntry(
-                    storesOrdinals ? block : block.toBuilder().clearOrdinals().build(), order);
+            WrittenBlock.Builder stored = block.toBuilder();
+            if (!storesOrdinals) {
+                stored.clearOrdinals();
+            }
+            if (!storesTimes) {
+                stored.clearTimes();
+            }
+            BlockEntry entry = CatalogMessages.toBlockEntry(stored.build(), order);
             manifest = manifest.plus(entry.id(), entry);
             next.blocks = next.blocks.commitBlock(entry.id(), block.getReplicaWorkerIdsList());
         }

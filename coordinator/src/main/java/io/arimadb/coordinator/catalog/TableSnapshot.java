@@ -120,7 +120,9 @@ public record TableSnapshot(
     /** Returns a filter that passes every block that stores one of {@code keys}, deleted or not. */
     public Predicate<BlockEntry> createBlockFilter(KeySet keys) {
         Supplier<KeyRangeSet> ordinals = Suppliers.memoize(() -> keys.decodeOrdinals(schema.getKeyCodec()));
+        Supplier<TimeRange> times = Suppliers.memoize(() -> keys.spanTimes(schema.getKeyCodec()));
         return block -> keys.overlaps(block.keyRange())
+                && (!block.hasTimes() || times.get().overlaps(block.times()))
                 && (!block.hasOrdinals() || ordinals.get().overlaps(block.ordinals()));
     }
 

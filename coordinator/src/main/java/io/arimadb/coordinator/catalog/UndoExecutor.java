@@ -62,7 +62,7 @@ record UndoExecutor(CatalogState previous, StateBuilder next, UndoCommand comman
                         .withIdentity(TableIdentity.NONE.withSearchIdentity(
                                 point.table().identity().searchIdentity())));
         for (BlockId blockId : table.blocksById().keySet()) {
-            next.blocks = next.blocks.shareBlock(blockId);
+            next.blocks = next.blocks.shareBlock(blockId, previous.getClusterVersion());
         }
         next.putTable(table);
         next.undo = next.undo.withSince(table.id(), record.getTimeMicros());

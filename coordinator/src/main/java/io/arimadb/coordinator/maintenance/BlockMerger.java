@@ -7,6 +7,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.block.BlockMessages;
@@ -136,8 +137,9 @@ record BlockMerger(MaintenanceContext context) {
         for (BlockEntry source : sources) {
             request.addSourcesBuilder().setBlock(source.toVisibleBlock()).addAllWorkerIds(listLiveReplicas(source));
         }
-        return RpcCalls.call(() -> context.createStub(target.getReplicaWorkerIds(0), COMPACTION_TIMEOUT)
+        WrittenBlock merged = RpcCalls.call(() -> context.createStub(target.getReplicaWorkerIds(0), COMPACTION_TIMEOUT)
                 .compactBlocks(request.build()));
+        return CatalogMessages.inheritTimes(merged, sources);
     }
 
     private List<Integer> listLiveReplicas(BlockEntry block) {

@@ -6,7 +6,6 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import java.time.Duration;
 import java.util.Collections;
@@ -31,8 +30,8 @@ final class BlockReleaser {
 
     static final Duration MAX_RETENTION = Duration.ofDays(7);
 
-    /** A worker is short of space if what is free, on disk or in its index, is below this fraction of what its blocks use. */
-    private static final double MIN_FREE_SPACE_RATIO = 0.25;
+    /** A worker is short of space if it has used more than this fraction of its disk budget or of its index. */
+    private static final double MAX_USED_RATIO = 0.8;
 
     private static final int MAX_BLOCKS_PER_RECORD = 10_000;
 
@@ -86,7 +85,7 @@ final class BlockReleaser {
                     .forEach(retainedIds::add);
         }
         Set<Integer> fullWorkerIds = membership.getWorkers().stream()
-                .filter(BlockReleaser::isShortOfSpace)
+                .filter(worker -> isShortOfSpace(worker, state))
                 .map(WorkerStatus::id)
                 .collect(Collectors.toSet());
         List<BlockId> releasedIds = gracePeriod.updateKeys(listUnpinnedBlocks(state)).stream()
@@ -151,16 +150,7 @@ final class BlockReleaser {
                 .orElseGet(() -> catalog.getLocalState().getLogIndex());
     }
 
-    static boolean isShortOfSpace(WorkerStatus worker) {
-        if (!worker.live()) {
-            return false;
-        }
-        long usedBytes = worker.segments().stream()
-                .mapToLong(SegmentUsage::getDiskUsedBytes)
-                .sum();
-        return worker.getFreeDiskBytes() < MIN_FREE_SPACE_RATIO * usedBytes
-                || worker.segments().stream()
-                        .map(SegmentUsage::getIndexUsedRatio)
-                        .anyMatch(used -> 1 - used < MIN_FREE_SPACE_RATIO * used);
+    static boolean isShortOfSpace(WorkerStatus worker, CatalogState state) {
+        return worker.getUsedSpaceRatio(state.getClusterVersion()) > MAX_USED_RATIO;
     }
 }

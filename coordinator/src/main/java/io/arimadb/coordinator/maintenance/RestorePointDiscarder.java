@@ -3,9 +3,11 @@ package io.arimadb.coordinator.maintenance;
 import io.arimadb.coordinator.catalog.CatalogSize;
 import io.arimadb.coordinator.catalog.RestorePoint;
 import io.arimadb.coordinator.catalog.UndoCommands;
+import io.arimadb.storage.BlockId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,7 @@ final class RestorePointDiscarder {
     private final MaintenanceContext context;
     private final long epoch;
     private final long maxCatalogBytes;
+    private final GracePeriod<BlockId> lostBlocks;
     private long nextDisplacementNanos = Long.MIN_VALUE;
 
     RestorePointDiscarder(MaintenanceContext context, long epoch) {
@@ -29,11 +32,21 @@ final class RestorePointDiscarder {
         this.maxCatalogBytes = maxCatalogBytes;
         this.context = context;
         this.epoch = epoch;
+        lostBlocks = new GracePeriod<>(context.ticker(), ReplicaManager.FAILURE_GRACE_PERIOD);
     }
 
     void discardPoints(Instant now, ReplicaView view) {
         RestorePointExpiry expiry = new RestorePointExpiry(view);
+        Set<BlockId> lostIds = lostBlocks.updateKeys(expiry.listLostBlocks());
         List<RestorePoint> points = expiry.listExpiredPoints(now);
+        if (points.isEmpty()) {
+            points = expiry.listPointsWithBlocks(lostIds);
+            if (!points.isEmpty()) {
+                LOGGER.warn(
+                        "Discarding {} restore points before their time, because their lost blocks delay a decommissioning",
+                        points.size());
+            }
+        }
         if (points.isEmpty()) {
             points = CatalogSize.listExcessPoints(context.catalog().getLocalState(), maxCatalogBytes);
             if (!points.isEmpty()) {

@@ -1,14 +1,15 @@
 package io.arimadb.coordinator.maintenance;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.RestorePoint;
+import io.arimadb.coordinator.catalog.RetiredBlock;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,8 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Chooses the restore points to discard: for their age, for disk space, or because their rows are lost. */
 final class RestorePointExpiry {
@@ -28,48 +27,51 @@ final class RestorePointExpiry {
 
     private final ReplicaView view;
     private final CatalogState state;
-    private final Set<Integer> abandonedWorkerIds;
     private final Map<Integer, Double> excessBytesByWorkerId = new HashMap<>();
 
     RestorePointExpiry(ReplicaView view) {
         this.view = view;
         state = view.getState();
-        Collection<WorkerStatus> workers = view.getWorkers().values();
-        abandonedWorkerIds = workers.stream()
-                .filter(worker -> worker.draining() && !worker.live())
-                .map(WorkerStatus::id)
-                .collect(Collectors.toSet());
-        for (WorkerStatus worker : workers) {
-            long usedBytes = worker.segments().stream()
-                    .mapToLong(SegmentUsage::getDiskUsedBytes)
-                    .sum();
-            double indexRatio = worker.segments().stream()
-                    .mapToDouble(SegmentUsage::getIndexUsedRatio)
-                    .max()
-                    .orElse(0);
-            double usedRatio = Math.max(indexRatio, (double) usedBytes / (usedBytes + worker.getFreeDiskBytes()));
-            if (worker.live() && usedRatio > MAX_USED_RATIO) {
-                excessBytesByWorkerId.put(worker.id(), usedBytes * (1 - MAX_USED_RATIO / usedRatio));
+        for (WorkerStatus worker : view.getWorkers().values()) {
+            double usedRatio = worker.getUsedSpaceRatio(state.getClusterVersion());
+            if (usedRatio > MAX_USED_RATIO) {
+                excessBytesByWorkerId.put(worker.id(), worker.getUsedDiskBytes() * (1 - MAX_USED_RATIO / usedRatio));
             }
         }
     }
 
-    /** Returns the points that have outlasted the retention time, and those that keep a lost worker from leaving the cluster. */
+    /** Returns the points that have outlasted the retention time. */
     List<RestorePoint> listExpiredPoints(Instant now) {
         long oldestMicros =
                 ChronoUnit.MICROS.between(Instant.EPOCH, now) - state.getUndo().retentionMicros();
-        // After a recovery, any live worker may have the copy that a lost commit had recorded.
-        boolean hasAllInventories = view.getWorkers().values().stream()
-                .allMatch(worker -> !worker.live() || view.hasInventory(worker.id()));
-        Predicate<BlockId> isLost = blockId -> hasAllInventories
-                && state.isRetired(blockId)
-                && abandonedWorkerIds.containsAll(state.getReplicas(blockId))
-                && view.listUnrecordedCopies(blockId).isEmpty();
         return state.getUndo()
                 .streamPoints()
-                .filter(point -> point.removedMicros() <= oldestMicros
-                        || (!abandonedWorkerIds.isEmpty()
-                                && point.table().blocksById().keySet().stream().anyMatch(isLost)))
+                .filter(point -> point.removedMicros() <= oldestMicros)
+                .toList();
+    }
+
+    /** Returns the retired blocks that keep a draining worker in the cluster, and of which no worker is known to have a copy. */
+    List<BlockId> listLostBlocks() {
+        Collection<WorkerStatus> workers = view.getWorkers().values();
+        // After a power loss, a draining worker is down like any other. After a recovery, any worker may have an
+        // unrecorded copy.
+        if (workers.stream().noneMatch(WorkerStatus::draining)
+                || !workers.stream().allMatch(worker -> view.hasInventory(worker.id()) || isAbandoned(worker.id()))) {
+            return List.of();
+        }
+        return state.getRetiredBlocks().stream()
+                .map(RetiredBlock::id)
+                .filter(blockId -> state.getReplicas(blockId).stream().anyMatch(view::isDraining)
+                        && state.getReplicas(blockId).stream().allMatch(workerId -> hasLostReplica(workerId, blockId))
+                        && view.listUnrecordedCopies(blockId).isEmpty())
+                .toList();
+    }
+
+    /** Returns the points that have any of {@code blockIds}. */
+    List<RestorePoint> listPointsWithBlocks(Set<BlockId> blockIds) {
+        return state.getUndo()
+                .streamPoints()
+                .filter(point -> blockIds.stream().anyMatch(point.table().blocksById()::containsKey))
                 .toList();
     }
 
@@ -100,6 +102,18 @@ final class RestorePointExpiry {
             }
         }
         return displaced;
+    }
+
+    private boolean isAbandoned(int workerId) {
+        return view.isDraining(workerId)
+                && !requireNonNull(view.getWorkers().get(workerId)).live();
+    }
+
+    /** A replica that is unreadable during a disk fault may become readable again. */
+    private boolean hasLostReplica(int workerId, BlockId blockId) {
+        return isAbandoned(workerId)
+                || (view.isMissing(blockId, workerId)
+                        && !requireNonNull(view.getWorkers().get(workerId)).hasDiskFault());
     }
 
     private void subtractBlock(BlockEntry block) {

@@ -58,6 +58,7 @@ final class TableCompactor implements AutoCloseable {
     private final long epoch;
     private final TableClusterer clusterer;
     private final BlockMerger merger;
+    private final MergeLedger mergeLedger;
 
     private final CompactionBackoff failedClusterings;
     private final CompactionBackoff failedMoves;
@@ -98,6 +99,7 @@ final class TableCompactor implements AutoCloseable {
         this.epoch = epoch;
         this.clusterer = clusterer;
         merger = new BlockMerger(context);
+        mergeLedger = new MergeLedger(context);
         loads = new LoadTracker(context.ticker());
 
         yieldStartNanos = CacheBuilder.newBuilder()
@@ -173,7 +175,7 @@ final class TableCompactor implements AutoCloseable {
             // Counting the keys can take longer than START_TIMEOUT.
             run.clusteringStart.set(true);
         }
-        long lastRetainedId = getLastRetainedTransactionId();
+        long lastRetainedId = getLastRetainedTransactionId(state);
         Predicate<BlockEntry> isReplaceable = block -> block.id().transactionId() > lastRetainedId;
         boolean isDeferred = (loads.isLoading(state, table) && !isRequested)
                 || !table.getBlocks().stream().allMatch(isReplaceable);
@@ -226,23 +228,33 @@ final class TableCompactor implements AutoCloseable {
             }
             return false;
         }
-        return !merges.chooseGroups(table, isReplaceable.and(block -> merger.isReadable(table, block)))
-                        .isEmpty()
-                && runCompaction(
-                        onlyRewrites ? failedRewrites : failedMerges,
-                        table,
-                        (transactionId, base) -> merger.mergeGroups(
-                                transactionId,
-                                base,
-                                merges.chooseGroups(base, isReplaceable.and(block -> merger.isReadable(base, block)))));
+        Function<TableSnapshot, List<List<BlockEntry>>> groupChooser =
+                base -> merges.chooseGroups(base, isReplaceable.and(block -> merger.isReadable(base, block)));
+        return mergeLedger.canStartAnyMerge(table, groupChooser.apply(table))
+                && runMerges(onlyRewrites ? failedRewrites : failedMerges, table, groupChooser);
+    }
+
+    private boolean runMerges(
+            CompactionBackoff backoff,
+            TableSnapshot table,
+            Function<TableSnapshot, List<List<BlockEntry>>> groupChooser) {
+        try (MergeLedger.Reservation reservation = mergeLedger.openReservation()) {
+            return runCompaction(backoff, table, (transactionId, base) -> {
+                CatalogCommand command = merger.mergeGroups(
+                        transactionId, base, reservation.reserveGroups(base, groupChooser.apply(base)));
+                reservation.recordResults(command.getReplaceBlocks().getAddedBlocksList());
+                return command;
+            });
+        }
     }
 
     /**
      * Returns the last transaction whose blocks must not be compacted now, or -1. {@link BlockReleaser} keeps a compacted
      * block that a lagging coordinator may list, so compacting it would only fill a worker that is short of space.
      */
-    private long getLastRetainedTransactionId() {
-        if (context.membership().getWorkers().stream().noneMatch(BlockReleaser::isShortOfSpace)) {
+    private long getLastRetainedTransactionId(CatalogState state) {
+        if (context.membership().getWorkers().stream()
+                .noneMatch(worker -> BlockReleaser.isShortOfSpace(worker, state))) {
             return -1;
         }
         return context.catalog().getCoordinatorProgress().stream()

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.membership;
 
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.SegmentUsage;
 import java.util.List;
@@ -40,6 +41,37 @@ public record WorkerStatus(
         return segments.stream().anyMatch(segment -> segment.getHasDiskFault() || segment.getIndexUsedRatio() >= 1)
                 ? 0
                 : getFreeDiskBytes();
+    }
+
+    /**
+     * Returns the used fraction of the space for blocks, on disk or in the index, whichever is larger. It is 0 for a worker that is down, and
+     * omits the disk if its free space may be unknown, so that a fault is never a reason to delete data.
+     */
+    public double getUsedSpaceRatio(ClusterVersion clusterVersion) {
+        if (!live) {
+            return 0;
+        }
+        double indexRatio = segments.stream()
+                .mapToDouble(SegmentUsage::getIndexUsedRatio)
+                .max()
+                .orElse(0);
+        long usedBytes = getUsedDiskBytes();
+        // A worker of release 0.6.0 reports no fault, only a budget that equals its usage, divided among the segments
+        // and rounded down.
+        boolean mayHaveFault = hasDiskFault()
+                || (!clusterVersion.isAtLeast(ClusterVersion.THIRD)
+                        && Math.abs(usedBytes - getDiskBudgetBytes()) < segments.size());
+        return mayHaveFault || usedBytes == 0
+                ? indexRatio
+                : Math.max(indexRatio, (double) usedBytes / (usedBytes + getFreeDiskBytes()));
+    }
+
+    public boolean hasDiskFault() {
+        return segments.stream().anyMatch(SegmentUsage::getHasDiskFault);
+    }
+
+    public long getUsedDiskBytes() {
+        return segments.stream().mapToLong(SegmentUsage::getDiskUsedBytes).sum();
     }
 
     /** Returns whether new data may be placed on this worker. */

@@ -8,7 +8,6 @@ import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -82,11 +81,13 @@ public final class LossReport {
                         missingBlocks.stream().mapToLong(BlockEntry::rowCount).sum(),
                         table.name()));
         ColumnType timeType = table.schema().getTimeColumn().type();
-        for (KeyRange range :
-                new KeyRangeSet(missingBlocks.stream().map(BlockEntry::keyRange).toList()).ranges()) {
-            TimeRange times = table.schema().getKeyCodec().decodeRange(range);
-            lines.add("  %s to %s"
-                    .formatted(timeType.formatKey(times.firstTime()), timeType.formatKey(times.lastTime())));
+        KeyRangeSet times = new KeyRangeSet(missingBlocks.stream()
+                .map(block -> block.decodeTimes(table.schema().getKeyCodec()))
+                .map(range -> new KeyRange(range.firstTime(), range.lastTime()))
+                .toList());
+        for (KeyRange range : times.ranges()) {
+            lines.add(
+                    "  %s to %s".formatted(timeType.formatKey(range.firstKey()), timeType.formatKey(range.lastKey())));
         }
         return lines;
     }

@@ -43,6 +43,23 @@ final class DeletionCounter {
         return wholeRowCount + new DeletionCounter(reader).countCutRows(cutBlocks);
     }
 
+    /** Returns the lost ones of the blocks of {@code reader}. */
+    static List<BlockEntry> listLostBlocks(TableReader reader) {
+        List<BlockEntry> lostBlocks = reader.listBlocks().stream()
+                .filter(new DeletionCounter(reader)::isLost)
+                .toList();
+        reader.checkNotReleased(lostBlocks);
+        return lostBlocks;
+    }
+
+    /** Adds to {@code failure}, of a read without a lost block, how to have a block count as lost. */
+    static ArimadbException addDecommissionHint(ArimadbException failure) {
+        return new ArimadbException(
+                failure.getCode(),
+                failure.getMessage() + "; if the workers are lost for good, decommission them and repeat the DELETE",
+                failure);
+    }
+
     private long countCutRows(List<BlockEntry> blocks) {
         try {
             return TableAggregator.aggregateRows(reader, blocks, List.of(), List.of())
@@ -53,10 +70,7 @@ final class DeletionCounter {
             }
             Set<BlockEntry> lostBlocks = blocks.stream().filter(this::isLost).collect(Collectors.toSet());
             if (lostBlocks.isEmpty()) {
-                throw new ArimadbException(
-                        e.getCode(),
-                        e.getMessage() + "; if the workers are lost for good, decommission them and repeat the DELETE",
-                        e);
+                throw addDecommissionHint(e);
             }
             reader.checkNotReleased(lostBlocks);
             return countCutRows(

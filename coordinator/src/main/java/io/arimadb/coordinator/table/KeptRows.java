@@ -11,6 +11,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.RewritePlanner.Gap;
@@ -167,7 +168,8 @@ final class KeptRows implements AutoCloseable {
     private Outcome runRewrite(TableReader reader, Rewrite rewrite, BlockId id) {
         KeyRangeSet keys = new KeyRangeSet(rewrite.keys());
         try {
-            return new Outcome(addOrdinals(rewriteOnWorker(reader, rewrite.sources(), keys, id), rewrite), null);
+            WrittenBlock block = rewriteOnWorker(reader, rewrite.sources(), keys, id);
+            return new Outcome(addOrdinals(CatalogMessages.inheritTimes(block, rewrite.sources()), rewrite), null);
         } catch (ArimadbException e) {
             if (!e.isRetryable() && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
                 throw e;

@@ -79,8 +79,12 @@ public interface ReadView extends AutoCloseable {
         return aggregateRows(tableName, range, List.of(), columnIndexes);
     }
 
-    /** Returns the blocks that can hold {@code keys}, which stay readable until this view is closed. */
-    TableBlocks listBlocks(String tableName, KeyRangeSet keys);
+    /** Returns the blocks that can hold a row with {@code keys} that passes {@code filters}. They stay readable until this view is closed. */
+    TableBlocks listBlocks(String tableName, KeyRangeSet keys, List<ColumnFilter> filters);
+
+    default TableBlocks listBlocks(String tableName, KeyRangeSet keys) {
+        return listBlocks(tableName, keys, List.of());
+    }
 
     @Override
     void close();

@@ -100,12 +100,12 @@ final class SnapshotView implements ReadView {
 
     @Override
     public RowCursor scanRows(ScanRequest request) {
-        return scanFactory.apply(openReader(request.tableName(), request.keys()), request);
+        return scanFactory.apply(openReader(request.tableName(), request.keys(), request.filters()), request);
     }
 
     @Override
     public List<Supplier<RowCursor>> splitScan(ScanRequest request, int maxPartCount) {
-        TableReader reader = openReader(request.tableName(), request.keys());
+        TableReader reader = openReader(request.tableName(), request.keys(), request.filters());
         TableSnapshot table = reader.getTable();
         List<BlockEntry> blocks = reader.listBlocks();
         return Lists.partition(blocks, Math.max(1, Math.ceilDiv(blocks.size(), maxPartCount))).stream()
@@ -118,13 +118,13 @@ final class SnapshotView implements ReadView {
     @Override
     public Aggregates aggregateRows(
             String tableName, KeyRangeSet keys, List<ColumnFilter> filters, List<Integer> columnIndexes) {
-        TableReader reader = openReader(tableName, keys);
+        TableReader reader = openReader(tableName, keys, filters);
         return TableAggregator.aggregateRows(reader, reader.listBlocks(), filters, columnIndexes);
     }
 
     @Override
-    public TableBlocks listBlocks(String tableName, KeyRangeSet keys) {
-        return new TableBlocks(openReader(tableName, keys.isEmpty() ? KeyRangeSet.ALL : keys), keys.isEmpty());
+    public TableBlocks listBlocks(String tableName, KeyRangeSet keys, List<ColumnFilter> filters) {
+        return new TableBlocks(openReader(tableName, keys.isEmpty() ? KeyRangeSet.ALL : keys, filters), keys.isEmpty());
     }
 
     @Override
@@ -133,14 +133,24 @@ final class SnapshotView implements ReadView {
     }
 
     TableReader openReader(String tableName, KeyRangeSet keys) {
-        return openReader(pinTable(tableName), keys);
+        return openReader(tableName, keys, List.of());
+    }
+
+    TableReader openReader(String tableName, KeyRangeSet keys, List<ColumnFilter> filters) {
+        return openReader(pinTable(tableName), keys, filters);
     }
 
     /** Reads any version of a table. The caller pins its blocks. */
     TableReader openReader(TableSnapshot table, KeyRangeSet keys) {
+        return openReader(table, keys, List.of());
+    }
+
+    /** As {@link #openReader(TableSnapshot, KeyRangeSet)}, for a caller that applies {@code filters} to the rows. */
+    TableReader openReader(TableSnapshot table, KeyRangeSet keys, List<ColumnFilter> filters) {
         return new TableReader(
                 table,
                 keys,
+                filters,
                 client,
                 blockId -> catalog.getLocalState().getAllReplicas().getOrDefault(blockId, state.getReplicas(blockId)),
                 catalog::readUnconfirmed);

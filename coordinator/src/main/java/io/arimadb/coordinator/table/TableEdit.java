@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -24,10 +26,12 @@ import java.util.stream.IntStream;
 final class TableEdit implements AutoCloseable {
     private final WriteContext context;
     private final SnapshotView view;
-    private final TableSnapshot table;
     private final KeyEncoder encoder;
-    private final RangeRewriter rewriter;
     private final RowSpool newRows;
+    /** Lacks the lost blocks that {@link #deleteTimes} removes. */
+    private TableSnapshot table;
+
+    private RangeRewriter rewriter;
     private boolean hasUncheckedKeys;
     private long changedRowCount;
     private long removedRowCount;
@@ -143,8 +147,20 @@ final class TableEdit implements AutoCloseable {
                 table.name(), new KeyRangeSet(Lists.transform(added.listBlocks(), BlockEntry::keyRange)));
     }
 
-    /** Deletes the rows of all series in {@code times}. Partitions that it encloses are not read, so their blocks may be lost. */
+    /** Deletes the rows of all series in {@code times}, which may enclose lost blocks. It must be the edit's only change. */
     void deleteTimes(List<TimeRange> times) {
+        try {
+            deleteReadableTimes(times, KeyRangeSet.EMPTY);
+        } catch (ArimadbException e) {
+            if (!e.isRetryable()) {
+                throw e;
+            }
+            deleteLostTimes(times, listLostBlocks(times, e));
+        }
+    }
+
+    /** Does not read the partitions that {@code times} encloses, and leaves the rows with {@code skippedKeys} in the others. */
+    private void deleteReadableTimes(List<TimeRange> times, KeyRangeSet skippedKeys) {
         KeyCodec codec = table.schema().getKeyCodec();
         KeyRangeSet wholePartitions = codec.findWholePartitions(times);
         if (!wholePartitions.isEmpty()) {
@@ -152,12 +168,90 @@ final class TableEdit implements AutoCloseable {
             wholePartitions.ranges().forEach(rewriter::deleteRange);
         }
         List<ColumnFilter> filters = List.of(ColumnFilter.ofTimes(table.schema().timeColumnIndex(), times));
-        for (KeyRange cover : codec.coverTimes(times).ranges()) {
-            for (KeyRange range : wholePartitions.subtractFrom(cover)) {
-                context.readKeys(view.openReader(table, KeyRangeSet.of(range)), filters, keys -> {
+        for (KeyRange cover : findCutKeys(times).ranges()) {
+            for (KeyRange range : skippedKeys.subtractFrom(cover)) {
+                context.readKeys(view.openReader(table, KeyRangeSet.of(range), filters), filters, keys -> {
                     rewriter.deleteRuns(probeKeys(removeRepeatedKeys(keys)).findRuns(_ -> true));
                     countRemovedRows(keys.length);
                 });
+            }
+        }
+    }
+
+    /** Returns keys that cover {@code times} in the partitions that it does not enclose. */
+    private KeyRangeSet findCutKeys(List<TimeRange> times) {
+        KeyCodec codec = table.schema().getKeyCodec();
+        KeyRangeSet wholePartitions = codec.findWholePartitions(times);
+        return new KeyRangeSet(codec.coverTimes(times).ranges().stream()
+                .flatMap(cover -> wholePartitions.subtractFrom(cover).stream())
+                .toList());
+    }
+
+    /** Returns the lost blocks that have caused {@code failure}. Throws if there is none, or if {@code times} does not enclose one. */
+    private List<BlockEntry> listLostBlocks(List<TimeRange> times, ArimadbException failure) {
+        KeyRangeSet cutKeys = findCutKeys(times);
+        if (cutKeys.isEmpty()) {
+            throw failure;
+        }
+        TableReader reader = view.openReader(table, cutKeys);
+        List<BlockEntry> lostBlocks = DeletionCounter.listLostBlocks(reader);
+        if (lostBlocks.isEmpty()) {
+            throw DeletionCounter.addDecommissionHint(failure);
+        }
+        List<TimeRange> lostTimes = Lists.transform(
+                lostBlocks, block -> block.decodeTimes(table.schema().getKeyCodec()));
+        if (!lostTimes.stream().allMatch(lost -> times.stream().anyMatch(range -> range.encloses(lost)))) {
+            throw new ArimadbException(
+                    failure.getCode(),
+                    "cannot read %s: %d blocks are lost; delete this whole range in one statement"
+                            .formatted(
+                                    reader.describeRows(lostTimes.stream()
+                                            .reduce(TimeRange::span)
+                                            .orElseThrow()),
+                                    lostBlocks.size()),
+                    failure);
+        }
+        return lostBlocks;
+    }
+
+    /**
+     * Starts again without {@code lostBlocks}. Their keys are unknown, so tombstones cover their whole key ranges, and the other blocks' rows in those
+     * that lie outside {@code times} are written again.
+     */
+    private void deleteLostTimes(List<TimeRange> times, List<BlockEntry> lostBlocks) {
+        rewriter.close();
+        table = table.withManifest(
+                table.blocksById().minusAll(Lists.transform(lostBlocks, BlockEntry::id)), table.tombstones());
+        rewriter = new RangeRewriter(context, view, table, encoder);
+        changedRowCount = 0;
+        removedRowCount = 0;
+        countRemovedRows(lostBlocks.stream()
+                .filter(block -> !table.tombstones().deletesAny(block.keyRange(), block.commitOrder()))
+                .mapToLong(BlockEntry::rowCount)
+                .sum());
+        KeyRangeSet cutKeys = findCutKeys(times);
+        KeyRangeSet lostKeys = new KeyRangeSet(lostBlocks.stream()
+                .flatMap(block -> cutKeys.intersect(block.keyRange()).stream())
+                .toList());
+        deleteReadableTimes(times, lostKeys);
+        lostKeys.ranges().forEach(rewriter::deleteRange);
+        int timeIndex = table.schema().timeColumnIndex();
+        ColumnFilter isDeleted = ColumnFilter.ofTimes(timeIndex, times);
+        try (RowCursor cursor = context.scanRows(
+                view.openReader(table, lostKeys),
+                table.schema().listColumnIndexes(),
+                List.of(),
+                ScanRequest.RowOrder.UNORDERED)) {
+            for (RowBatch rows = cursor.readBatch(); rows != null; rows = cursor.readBatch()) {
+                Blocking.checkInterrupted();
+                boolean[] matches = isDeleted.testRows(rows.getColumn(timeIndex));
+                int[] keptIndexes = IntStream.range(0, rows.getRowCount())
+                        .filter(index -> !matches[index])
+                        .toArray();
+                countRemovedRows(rows.getRowCount() - keptIndexes.length);
+                if (keptIndexes.length > 0) {
+                    rewriter.keepRows(rows.selectRows(keptIndexes));
+                }
             }
         }
     }
@@ -184,7 +278,7 @@ final class TableEdit implements AutoCloseable {
     @Override
     public void close() {
         try (view;
-                rewriter) {
+                var _ = rewriter) {
             newRows.close();
         }
     }

@@ -16,6 +16,7 @@ import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -37,6 +38,7 @@ final class TableReader {
     private final TableSnapshot table;
     private final KeyRangeSet keys;
     private final KeyRange range;
+    private final List<ColumnFilter> filters;
     private final BlockClient client;
     private final Function<BlockId, List<Integer>> replicaFinder;
     private final Supplier<CatalogState> latestState;
@@ -49,18 +51,30 @@ final class TableReader {
     private final Supplier<String> tombstonesId =
             Suppliers.memoize(() -> UUID.randomUUID().toString());
 
-    /**
-     * Creates a reader of {@code keys}, which must not be empty.
-     *
-     * @param replicaFinder returns a block's current replicas, which repair may change during the read
-     * @param latestState returns a state that includes every commit before the call
-     */
     TableReader(
             TableSnapshot table,
             KeyRangeSet keys,
             BlockClient client,
             Function<BlockId, List<Integer>> replicaFinder,
             Supplier<CatalogState> latestState) {
+        this(table, keys, List.of(), client, replicaFinder, latestState);
+    }
+
+    /**
+     * Creates a reader of {@code keys}, which must not be empty.
+     *
+     * @param filters those that the caller applies to the rows. The reader omits the blocks whose times cannot pass them
+     * @param replicaFinder returns a block's current replicas, which repair may change during the read
+     * @param latestState returns a state that includes every commit before the call
+     */
+    TableReader(
+            TableSnapshot table,
+            KeyRangeSet keys,
+            List<ColumnFilter> filters,
+            BlockClient client,
+            Function<BlockId, List<Integer>> replicaFinder,
+            Supplier<CatalogState> latestState) {
+        this.filters = filters;
         this.latestState = latestState;
         this.table = table;
         this.keys = keys;
@@ -86,7 +100,8 @@ final class TableReader {
 
     /** Returns a reader of the keys in {@code subrange}, which must have one. */
     TableReader selectRange(KeyRange subrange) {
-        return new TableReader(table, new KeyRangeSet(keys.intersect(subrange)), client, replicaFinder, latestState);
+        return new TableReader(
+                table, new KeyRangeSet(keys.intersect(subrange)), filters, client, replicaFinder, latestState);
     }
 
     ClusterVersion getClusterVersion() {
@@ -110,6 +125,7 @@ final class TableReader {
     List<BlockEntry> listBlocks() {
         return table.getBlocks().stream()
                 .filter(table.createBlockFilter(keys))
+                .filter(this::canPassFilters)
                 .filter(block -> !masked.tombstones().deletesAll(clipRange(block), block.commitOrder()))
                 .sorted(Comparator.comparing(BlockEntry::commitOrder)
                         .thenComparingLong(block -> block.keyRange().firstKey()))
@@ -151,7 +167,7 @@ final class TableReader {
         });
     }
 
-    /** A failure names the block's keys, which its owner needs in order to delete and reload a lost range. */
+    /** A failure names the block's times, which its owner needs in order to delete and reload a lost range. */
     <T> T readBlock(BlockEntry block, Function<BlockServiceGrpc.BlockServiceBlockingStub, T> method) {
         try {
             return client.retryWhileUnavailable(() -> client.readReplica(getReplicas(block), method));
@@ -160,19 +176,23 @@ final class TableReader {
                 throw e;
             }
             checkNotReleased(List.of(block));
-            Column time = table.schema().getTimeColumn();
-            TimeRange times = table.schema().getKeyCodec().decodeRange(block.keyRange());
-            throw new ArimadbException(
-                    e.getCode(),
-                    "cannot read rows of table \"%s\" with %s between '%s' and '%s': %s"
-                            .formatted(
-                                    table.name(),
-                                    time.name(),
-                                    time.type().formatKey(times.firstTime()),
-                                    time.type().formatKey(times.lastTime()),
-                                    e.getMessage()),
-                    e);
+            String rows = describeRows(block.decodeTimes(table.schema().getKeyCodec()));
+            throw new ArimadbException(e.getCode(), "cannot read %s: %s".formatted(rows, e.getMessage()), e);
         }
+    }
+
+    /** Returns a phrase for an error message that names the table and, unless it is a lookup table, {@code times}. */
+    String describeRows(TimeRange times) {
+        String rows = "rows of table \"%s\"".formatted(table.name());
+        Column time = table.schema().getTimeColumn();
+        return !table.schema().hasTimeColumn()
+                ? rows
+                : "%s with %s between '%s' and '%s'"
+                        .formatted(
+                                rows,
+                                time.name(),
+                                time.type().formatKey(times.firstTime()),
+                                time.type().formatKey(times.lastTime()));
     }
 
     /**
@@ -187,6 +207,14 @@ final class TableReader {
                     "the snapshot of table \"%s\" expired while this coordinator was paused or unreachable; retry the transaction"
                             .formatted(table.name()));
         }
+    }
+
+    private boolean canPassFilters(BlockEntry block) {
+        return !block.hasTimes()
+                || filters.stream()
+                        .filter(filter -> filter.columnIndex() == table.schema().timeColumnIndex())
+                        .allMatch(filter -> filter.overlapsRanks(
+                                block.times().firstTime(), block.times().lastTime()));
     }
 
     private KeyRange clipRange(BlockEntry block) {

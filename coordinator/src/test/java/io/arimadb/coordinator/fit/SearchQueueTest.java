@@ -181,7 +181,8 @@ class SearchQueueTest {
                         0,
                         new KeyRange(index * blockRows, (index + 1) * blockRows - 1),
                         CommitOrder.FIRST,
-                        KeyRange.ALL))
+                        KeyRange.ALL,
+                        TimeRange.ALL))
                 .collect(Collectors.toMap(BlockEntry::id, block -> block));
         var schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0);
         var snapshot = new TableSnapshot(

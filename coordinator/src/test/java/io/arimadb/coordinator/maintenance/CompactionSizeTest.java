@@ -19,6 +19,7 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -94,6 +95,31 @@ class CompactionSizeTest extends MaintenanceTestBase {
         advanceClock(CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(2));
         assertThat(compactor.compactTable(getTable())).isTrue();
         assertThat(getTable().getBlocks()).hasSizeLessThan(16);
+    }
+
+    @Test
+    void rewritesAfterADeletionLeaveHalfOfTheFreeSpaceToWrites() throws IOException {
+        startCluster(1, 1);
+        Random random = new Random(1);
+        List<KeyRange> deletedRanges = new ArrayList<>();
+        for (long index = 0; index < 6; index++) {
+            long firstKey = index << 32;
+            commit(transaction -> writeKeys(transaction, random.longs(20_000, firstKey, firstKey + (1L << 32))));
+            deletedRanges.add(new KeyRange(firstKey, firstKey + (1L << 31)));
+        }
+        commit(transaction -> transaction.deleteRanges(TABLE, new KeyRangeSet(deletedRanges)));
+        long storedBytes = getTable().sumStoredBytes();
+        long freeBytes = storedBytes / 5;
+        cluster.stopWorker(1);
+        cluster.startWorker(1, storedBytes + freeBytes);
+
+        while (compactor.compactTable(getTable(), false)) {
+            assertThat(sumBlockBytes(1)).isLessThanOrEqualTo(storedBytes + freeBytes / 2);
+        }
+
+        runRoundsUntil(() -> !compactor.compactTable(getTable(), false)
+                && getTable().tombstones().isEmpty());
+        assertThat(getTable().sumStoredBytes()).isLessThan(storedBytes * 3 / 5);
     }
 
     @ParameterizedTest

@@ -4,9 +4,12 @@ import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.CatalogCodec;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.KeySelection;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -20,6 +23,7 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.TimeResolution;
 import io.arimadb.storage.block.BlockEncoder;
 import java.io.IOException;
@@ -27,7 +31,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Workers are lost for good, while a transaction is open or after its commit. */
 class LostReplicaTest extends MaintenanceTestBase {
@@ -155,19 +160,8 @@ class LostReplicaTest extends MaintenanceTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a block of many series covers all times of its partition",
-            withExceptions = ArimadbException.class)
     void earlierTimesOfManySeriesStayReadableAfterALaterBlockIsLost() throws IOException {
-        startCluster(1, 1);
-        TableSchema schema = new TableSchema(
-                List.of(new Column("ts", ColumnType.BIGINT), new Column("meter", ColumnType.TEXT)),
-                0,
-                new PrimaryKey(1, TimeResolution.SECOND));
-        commit(transaction -> {
-            transaction.dropTable(TABLE);
-            transaction.createTable(TABLE, schema);
-        });
+        TableSchema schema = createTableOfManySeries();
         appendToThreeSeries(2);
         cluster.addWorker();
         cluster.stopWorker(1);
@@ -186,14 +180,101 @@ class LostReplicaTest extends MaintenanceTestBase {
         }
     }
 
-    private void appendToThreeSeries(long time) {
+    /** The lost times lie in one partition, in two adjacent ones, or on both sides of whole ones. */
+    @ParameterizedTest
+    @CsvSource({"10, 12", "-1, 0", "-1, 5000000"})
+    void lostTimesOfManySeriesAreDeletedWithoutTheOthers(long firstTime, long lastTime) throws IOException {
+        createTableOfManySeries();
+        appendToThreeSeries(firstTime);
+        appendToThreeSeries(lastTime);
+        cluster.addWorker();
+        cluster.stopWorker(1);
+        appendToThreeSeries(firstTime - 2, firstTime - 1);
+        appendToThreeSeries(lastTime + 1, lastTime + 2);
+        CatalogState state = cluster.catalog.read();
+        assertThat(CatalogCodec.decodeState(CatalogCodec.encodeState(state))
+                        .getTable(TABLE)
+                        .blocksById())
+                .isEqualTo(getTable().blocksById());
+        assertThat(countRows(new TimeRange(lastTime + 1, Long.MAX_VALUE))).isEqualTo(6);
+
+        decommissionWorker(1);
+        commit(transaction -> assertThat(
+                        transaction.deleteTimes(TABLE, List.of(new TimeRange(firstTime - 1, lastTime))))
+                .isEqualTo(9));
+
+        assertThat(countRows(TimeRange.ALL)).isEqualTo(9);
+        assertThat(countRows(new TimeRange(firstTime - 1, lastTime))).isZero();
+        appendToThreeSeries(firstTime, lastTime);
+        runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+        assertThat(countRows(TimeRange.ALL)).isEqualTo(15);
+    }
+
+    @Test
+    void deletionOfSomeLostTimesNamesAllOfTheirPartition() throws IOException {
+        createTableOfManySeries();
+        appendToThreeSeries(3);
+        appendToThreeSeries(5, 6);
+        replaceDisk(1);
+
+        assertRefused(
+                ErrorCode.UNAVAILABLE,
+                "ts between '3' and '6': 2 blocks are lost",
+                () -> commit(transaction -> transaction.deleteTimes(TABLE, List.of(new TimeRange(5, 6)))));
+    }
+
+    @Test
+    void mergedBlockKeepsTheTimesOfItsSources() throws IOException {
+        createTableOfManySeries();
+        LongStream.rangeClosed(1, MergePlanner.MIN_MERGED_BLOCK_COUNT).forEach(this::appendToThreeSeries);
+        long transactionId = beginCompaction();
+
+        cluster.catalog.execute(new BlockMerger(context)
+                .mergeGroups(
+                        transactionId,
+                        getTable(),
+                        List.of(List.copyOf(getTable().getBlocks()))));
+
+        assertThat(getTable().getBlocks())
+                .extracting(BlockEntry::times)
+                .containsExactly(new TimeRange(1, MergePlanner.MIN_MERGED_BLOCK_COUNT));
+    }
+
+    private TableSchema createTableOfManySeries() throws IOException {
+        startCluster(1, 1);
+        TableSchema schema = new TableSchema(
+                List.of(new Column("ts", ColumnType.BIGINT), new Column("meter", ColumnType.TEXT)),
+                0,
+                new PrimaryKey(1, TimeResolution.SECOND));
+        commit(transaction -> {
+            transaction.dropTable(TABLE);
+            transaction.createTable(TABLE, schema);
+        });
+        return schema;
+    }
+
+    private long countRows(TimeRange times) {
+        KeySelection selection = KeySelection.selectTimes(getTable().schema(), List.of(times));
+        try (Transaction transaction = cluster.begin();
+                ReadView view = transaction.openView()) {
+            return view.aggregateRows(TABLE, selection.keys(), selection.filters(), List.of())
+                    .rowCount();
+        }
+    }
+
+    private void appendToThreeSeries(long... times) {
         RowBatch.Builder rows = RowBatch.builder(getTable().schema().getColumnTypes());
         for (String meter : List.of("a", "b", "c")) {
-            rows.appendLong(0, time);
-            rows.appendText(1, meter);
-            rows.endRow();
+            for (long time : times) {
+                rows.appendLong(0, time);
+                rows.appendText(1, meter);
+                rows.endRow();
+            }
         }
-        commit(transaction -> transaction.append(TABLE, rows.build()));
+        commit(transaction -> {
+            transaction.append(TABLE, rows.build());
+            transaction.markKeysChecked(TABLE);
+        });
     }
 
     /** Also inserts the keys 10 and 11, which stay readable. */

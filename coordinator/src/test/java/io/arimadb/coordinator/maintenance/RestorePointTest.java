@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.catalog.RestorePoint;
 import io.arimadb.coordinator.catalog.UndoCommands;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -17,10 +22,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restore points keep their blocks, and restored tables share them. */
 class RestorePointTest extends MaintenanceTestBase {
@@ -167,9 +174,6 @@ class RestorePointTest extends MaintenanceTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a block counts as lost only if its workers are down",
-            withExceptions = AssertionError.class)
     void pointWithLostRowsDoesNotKeepARunningWorkerDraining() throws IOException {
         startRetainingCluster(1, 1);
         insertKeys(1, 2);
@@ -201,6 +205,57 @@ class RestorePointTest extends MaintenanceTestBase {
 
         assertThat(listPoints()).hasSize(1);
         assertThat(getReplicas(blockId)).contains(holderId);
+    }
+
+    @Test
+    void pointSurvivesARestartDuringADecommissioning() throws IOException {
+        startRetainingCluster(1, 1);
+        BlockId blockId = insertKeys(1, 2);
+        commit(transaction -> transaction.dropTable(TABLE));
+        cluster.addWorker();
+        decommissionWorker(1);
+        cluster.stopWorker(1);
+        cluster.stopWorker(2);
+
+        runRounds(3);
+        assertThat(listPoints()).hasSize(1);
+        cluster.startWorker(2);
+        manager.runRound();
+        manager.runRound();
+        advanceClock(ReplicaManager.FAILURE_GRACE_PERIOD.minusSeconds(1));
+        manager.runRound();
+        assertThat(listPoints()).hasSize(1);
+
+        cluster.startWorker(1);
+        runRoundsUntil(() -> getReplicas(blockId).equals(List.of(2)));
+        restoreTable(Optional.empty(), TABLE);
+        assertKeys(List.of(1L, 2L));
+    }
+
+    /** At cluster version 2, the worker may be of release 0.6.0, which does not report its fault. */
+    @ParameterizedTest
+    @CsvSource({"3, true, 0, false", "3, false, 0, true", "2, false, 0, false", "2, false, 100, true"})
+    void failedDiskDoesNotCountAsShortOfSpace(
+            int clusterVersion, boolean hasDiskFault, long freeBytes, boolean isShortOfSpace) throws IOException {
+        startRetainingCluster(1, 1);
+        InMemoryCatalog catalog = new InMemoryCatalog(1, 1024, new ClusterVersion(clusterVersion));
+        insertKeys(1, 2);
+        commit(transaction -> transaction.dropTable(TABLE));
+        List<SegmentUsage> segments = LongStream.of(5000, 5001)
+                .mapToObj(usedBytes -> SegmentUsage.newBuilder()
+                        .setDiskUsedBytes(usedBytes)
+                        .setDiskBudgetBytes((10_001 + freeBytes) / 2)
+                        .setHasDiskFault(hasDiskFault)
+                        .build())
+                .toList();
+        WorkerStatus worker = new WorkerStatus(1, new NodeAddress("localhost", 1), "", true, false, 1, 1, 0, segments);
+
+        assertThat(BlockReleaser.isShortOfSpace(worker, catalog.read())).isEqualTo(isShortOfSpace);
+        if (catalog.read().getClusterVersion().equals(cluster.catalog.read().getClusterVersion())) {
+            new RestorePointDiscarder(context, 1)
+                    .discardPoints(Instant.now(), new ReplicaView(cluster.catalog.read(), List.of(worker), Map.of()));
+            assertThat(listPoints()).hasSize(isShortOfSpace ? 0 : 1);
+        }
     }
 
     private void startRetainingCluster(int workerCount, int replicationFactor) throws IOException {

@@ -24,7 +24,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a stopped coordinator needs the blocks that its catalog lists. */
 class RetentionTest extends MaintenanceTestBase {
@@ -278,9 +277,26 @@ class RetentionTest extends MaintenanceTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a shared block is always retired as needed for a recovery",
-            withExceptions = AssertionError.class)
+    void sharedBlockThatAnotherTableCompactedStaysForTheStoppedCoordinator() throws IOException {
+        startCluster(1, 1);
+        cluster.catalog.execute(UndoCommands.setRetention(FIRST_ADMINISTRATOR, Duration.ofDays(1)));
+        BlockId blockId = insertKeys(1, 100);
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
+        cluster.catalog.execute(UndoCommands.restoreTable(FIRST_ADMINISTRATOR, TABLE, Optional.empty(), "copy"));
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        commit(transaction -> transaction.dropTable("copy"));
+        for (String name : List.of("copy", TABLE)) {
+            cluster.catalog.execute(UndoCommands.purgeTable(FIRST_ADMINISTRATOR, name));
+        }
+
+        reportNearlyFullWorker();
+        runRounds(3);
+
+        assertThat(getReplicas(blockId)).containsExactly(1);
+    }
+
+    @Test
     void sharedBlockHasTheLimitsOfADeletedOneOnceItsTableIsDropped() throws IOException {
         startCluster(1, 1);
         cluster.catalog.execute(UndoCommands.setRetention(FIRST_ADMINISTRATOR, Duration.ofDays(1)));

@@ -9,6 +9,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,6 +78,7 @@ class RewritePlannerTest {
     }
 
     private static BlockEntry createBlock(int sequence, KeyRange keys, KeyRange ordinals) {
-        return new BlockEntry(new BlockId(1, sequence), BLOCK_ROW_COUNT, 1, keys, CommitOrder.FIRST, ordinals);
+        return new BlockEntry(
+                new BlockId(1, sequence), BLOCK_ROW_COUNT, 1, keys, CommitOrder.FIRST, ordinals, TimeRange.ALL);
     }
 }

@@ -115,7 +115,7 @@ class PushdownTest {
         }
 
         @Override
-        public TableBlocks listBlocks(String tableName, KeyRangeSet keys) {
+        public TableBlocks listBlocks(String tableName, KeyRangeSet keys, List<ColumnFilter> filters) {
             throw new UnsupportedOperationException("this session has no min_fragment_rows");
         }
 

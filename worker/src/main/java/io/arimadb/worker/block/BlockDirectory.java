@@ -56,9 +56,16 @@ final class BlockDirectory {
         return blockCount.get();
     }
 
-    /** Returns the free space of the file system, or 0 if it cannot be determined. */
+    /** Returns the free space of the file system. If that cannot be determined, it returns 0 and records a write failure. */
     long getFreeBytes() {
-        return path.toFile().getUsableSpace();
+        long freeBytes = path.toFile().getUsableSpace();
+        try {
+            // File returns 0 after an error too. FileStore throws instead, but has to search the mount table.
+            return freeBytes > 0 ? freeBytes : Files.getFileStore(path).getUsableSpace();
+        } catch (IOException e) {
+            writeFailure = new WriteFailure(e, 1);
+            return 0;
+        }
     }
 
     /** Creates the directory if necessary, removes unfinished writes and returns the stored blocks. */

@@ -109,6 +109,23 @@ class BlockStoreTest {
     }
 
     @Test
+    void unknownFreeSpaceIsAWriteFailureUntilTheDiskReturns(@TempDir Path otherDirectory) throws IOException {
+        List<String> segments = List.of("segment-0", "segment-1");
+        for (String segment : segments) {
+            Files.move(directory.resolve(segment), otherDirectory.resolve(segment));
+        }
+        assertThat(store.getBudgetBytes()).isEqualTo(BYTES.length);
+        assertThat(store.findWriteFailure()).isPresent();
+
+        for (String segment : segments) {
+            Files.move(otherDirectory.resolve(segment), directory.resolve(segment));
+        }
+        store.retryFailedWrites();
+        assertThat(store.getBudgetBytes()).isGreaterThan(BYTES.length);
+        assertThat(store.findWriteFailure()).isEmpty();
+    }
+
+    @Test
     void indexIsReservedAndLimitsTheBlockCount() {
         budget = new MemoryBudget(6 * BlockStore.INDEX_BYTES_PER_BLOCK);
         store = openStore(0);

@@ -133,7 +133,7 @@ record FragmentSource(
             Pipeline pipeline, List<BroadcastMessage> messages, Execution execution) {
         KeySelection selection = scan.evaluateSelection(execution);
         PipelineRun run = new PipelineRun(
-                execution.getScope().getTables().listBlocks(scan.tableName(), selection.keys()),
+                execution.getScope().getTables().listBlocks(scan.tableName(), selection.keys(), selection.filters()),
                 selection.filters(),
                 messages,
                 execution.getTimeZone(),
