@@ -52,3 +52,7 @@ outer rows of a subquery in memory. A query of 40 guarded subqueries took twice 
 - `TRY(expression)`, with the error raised where the value is used: DuckDB refuses it around an aggregate, a window or a subquery.
 
 **Closed as a documented difference.** No guard is promised across a subquery. The errors name `nullif`, and `GuardedEvaluationTest` and `QueryPlanningTest` check them.
+
+**Narrowed later.** In the second form, a plain subquery in FROM or WITH computes its columns under `TRY`, and the outer query raises the error where it reads one (`DeferredColumns`). That is skipped
+if the statement has a subquery in an expression, where DuckDB would no longer match such a column with its grouping key. A query with a computed column in FROM is now translated twice, and runs twice for a real error.
+`GuardedEvaluationTest.outerQueryGuardsAColumnOfItsFromItem` shows it.

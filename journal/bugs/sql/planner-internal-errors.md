@@ -13,3 +13,6 @@ A LATERAL subquery fails with XX000 if it joins its own WITH query by a conditio
 
 **Closed.** DuckDB 2.0.1.0 plans the LATERAL form. The other form, like any internal error of DuckDB, now fails with `0A000` and a way around it. Disabling `in_clause` gives its rows,
 but an IN list of 2,000 values on 3 million rows then took 3.4 s instead of 0.3.
+
+**Fixed later.** After `0A000`, a query runs in its [guarded form](guarded-errors.md), whose subqueries with window functions have `OFFSET 0`, so the IN list stays above the window. Such a query is
+translated twice. `QueryPlanningTest.computesARangeJoinOfAWindowResultThatIsFilteredByAnInList` shows it.

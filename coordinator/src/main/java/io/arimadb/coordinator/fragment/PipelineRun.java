@@ -128,7 +128,7 @@ public final class PipelineRun implements AutoCloseable {
     /**
      * Appends the result, which has the columns of {@code schema}, to a table and checks its keys, or adds it to {@code upsert}. Returns the number of rows.
      *
-     * @param allowsFallback whether to return empty after a task's failure, if the transaction has none of the rows. The caller then discards {@code upsert}
+     * @param allowsFallback whether to return empty after a task's failure, with no rows added to the transaction. The caller then discards {@code upsert}
      */
     public OptionalLong writeRows(
             Pipeline pipeline,

@@ -19,8 +19,10 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class TableAppender {
     private final @Nullable UpsertEditor upsert;
     private final BlockOutput template;
     private final Map<BlockId, KeyBounds> boundsByBlock = new HashMap<>();
+    private final Set<BlockId> appendedBlocks = new HashSet<>();
     private long rowCount;
 
     /**
@@ -112,6 +115,9 @@ final class TableAppender {
             WrittenBlock block = result.getBlocks(index);
             if (upsert == null) {
                 transaction.addBlock(tableName, block);
+                if (block.getRowCount() > 0) {
+                    appendedBlocks.add(BlockMessages.fromMessage(block.getId()));
+                }
             } else {
                 upsert.addBlock(block);
             }
@@ -124,9 +130,9 @@ final class TableAppender {
         }
     }
 
-    /** Returns whether the transaction has none of the added rows. */
+    /** Removes the added blocks from the transaction, and returns whether it could. */
     boolean tryDiscardBlocks() {
-        return upsert != null || rowCount == 0;
+        return transaction.tryRemoveBlocks(tableName, appendedBlocks);
     }
 
     /** Checks the primary key, or lets the upsert do so. Returns the number of rows. */

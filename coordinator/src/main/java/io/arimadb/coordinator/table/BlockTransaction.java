@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -313,6 +314,14 @@ final class BlockTransaction implements Transaction {
             getPendingRows(tableName, Privilege.INSERT).addWrittenBlock(block);
             tables.getRegistrar().addBlock(tableName, block);
         }
+    }
+
+    @Override
+    public synchronized boolean tryRemoveBlocks(String tableName, Set<BlockId> blocks) {
+        checkUsable();
+        return buffers.findRows(tableName)
+                .map(pending -> pending.tryRemoveWrittenBlocks(blocks))
+                .orElse(blocks.isEmpty());
     }
 
     @Override

@@ -6,7 +6,9 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
@@ -94,6 +96,17 @@ final class PendingRows {
     void addWrittenBlock(WrittenBlock block) {
         writes.add(Futures.immediateFuture(block));
         hasUncheckedWrites = checksKeys;
+    }
+
+    /** See {@link Transaction#tryRemoveBlocks}. */
+    boolean tryRemoveWrittenBlocks(Set<BlockId> blocks) {
+        Predicate<Future<WrittenBlock>> isRemoved = write -> write.state() == Future.State.SUCCESS
+                && blocks.contains(BlockMessages.fromMessage(write.resultNow().getId()));
+        if (writes.stream().filter(isRemoved).count() != blocks.size()) {
+            return false;
+        }
+        writes.removeIf(isRemoved);
+        return true;
     }
 
     /** Returns empty if no row is buffered. */

@@ -10,6 +10,7 @@ import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;
@@ -18,6 +19,7 @@ import io.arimadb.storage.TimeRange;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -142,6 +144,9 @@ public interface Transaction extends AutoCloseable {
 
     /** Adds a block that a worker has written to a target from {@link #reserveBlock}. An empty block is ignored. */
     void addBlock(String tableName, WrittenBlock block);
+
+    /** Reverts {@link #addBlock} for {@code blocks}, which become garbage. Returns false, without a change, if one is part of a statement already. */
+    boolean tryRemoveBlocks(String tableName, Set<BlockId> blocks);
 
     /** Returns whether a view that was opened now would have the table. */
     boolean hasTable(String tableName);

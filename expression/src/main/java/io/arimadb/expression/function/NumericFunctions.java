@@ -136,6 +136,12 @@ public final class NumericFunctions {
         return size;
     }
 
+    /** Throws if {@code valueCount} is 0, as for a column whose error was deferred. The client gets the original error instead of this one. */
+    public static long checkComputed(long valueCount) {
+        checkSupported(valueCount > 0, "reading a subquery's column after its error");
+        return valueCount;
+    }
+
     public static long checkStep(long step) {
         if (step == 0) {
             throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero");

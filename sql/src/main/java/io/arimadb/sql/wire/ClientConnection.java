@@ -94,6 +94,8 @@ final class ClientConnection {
             int code = message.readInt();
             if (code == CANCEL_REQUEST) {
                 sessions.cancelStatement(new SessionRegistry.CancelKey(message.readInt(), message.readInt()));
+                // Over TLS, libpq reports an error unless a close_notify precedes the end of the stream.
+                transport.shutdownOutput();
                 return Optional.empty();
             } else if (code == TLS_REQUEST && tls != null && !isEncrypted()) {
                 transport.getOutputStream().write('S');

@@ -234,8 +234,7 @@ class PushdownEquivalenceTest extends SqlTestBase {
             strings = {
                 "SELECT ts FROM t JOIN u ON meter_id = device::int WHERE array_position(ARRAY[device], 'unknown') IS NULL",
                 "SELECT sum(device::int) FROM t GROUP BY ts, device HAVING device ~ '^[0-9]+$'",
-                "SELECT ts FROM (SELECT ts, sum(device::int) FROM t GROUP BY ts) AS sums WHERE ts % 1000 <> 0",
-                "SELECT ts FROM t JOIN u ON meter_id = ts % 10 WHERE length(repeat('x', 20000) || ts) > 0 AND device <> 'unknown'"
+                "SELECT ts FROM (SELECT ts, sum(device::int) FROM t GROUP BY ts) AS sums WHERE ts % 1000 <> 0"
             })
     void coordinatorComputesAQueryThatFailsOnlyOnTheWorkers(String query) throws SQLException {
         createDevices();
@@ -244,6 +243,23 @@ class PushdownEquivalenceTest extends SqlTestBase {
         assertThat(queryRows(query)).hasSize(999);
         assertThat(execute("INSERT INTO results " + query)).isEqualTo(999);
         assertThat(queryRows("SELECT count(*) FROM results")).containsExactly("999");
+    }
+
+    /** Only the last block has the row that fails, and it is the largest, so the other tasks have added their blocks by then. */
+    @Test
+    void insertThatMovesToTheCoordinatorDiscardsTheBlocksOfTheWorkers() throws SQLException {
+        execute(
+                "CREATE TABLE t (ts bigint, device text); CREATE TABLE u AS SELECT i AS meter_id FROM generate_series(0, 9) i");
+        execute("INSERT INTO t SELECT i, '1' FROM generate_series(1, 20000) i");
+        execute(
+                "INSERT INTO t SELECT i, CASE WHEN i = 400000 THEN 'unknown' ELSE (i % 10)::text END FROM generate_series(20001, 400000) i");
+        execute("CREATE TEMP TABLE results (ts bigint); BEGIN; INSERT INTO results VALUES (0)");
+
+        assertThat(execute("""
+        INSERT INTO results SELECT ts FROM t JOIN u ON meter_id >= 0 AND length(device || ts) > 0 AND device ~ '^[0-9]+$' AND meter_id = device::int""")).isEqualTo(399_999);
+        execute("COMMIT");
+        assertThat(queryRows("SELECT count(*), count(DISTINCT ts) FROM results"))
+                .containsExactly("400000|400000");
     }
 
     @Test

@@ -30,7 +30,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.ssl.NonValidatingFactory;
 import org.postgresql.ssl.WrappedFactory;
@@ -192,9 +191,6 @@ class ConnectionSecurityTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the server closes the TCP socket without a close_notify",
-            withExceptions = AssertionError.class)
     void endsACancelRequestOverTlsWithAnAlert(@TempDir Path directory) throws Exception {
         int sslRequestCode = 80_877_103;
         int cancelRequestCode = 80_877_102;

@@ -178,13 +178,6 @@ class GuardedEvaluationTest {
     }
 
     @Test
-    void outerQueryDoesNotGuardAColumnOfItsFromItem() {
-        assertUnguarded(
-                "22012",
-                "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
-    }
-
-    @Test
     void windowFunctionDoesNotGuardASubquery() {
         assertUnguarded(
                 "22003", "SELECT CASE WHEN min(n) OVER (PARTITION BY n) > 0 THEN (SELECT ln(n)) END FROM operands");
@@ -223,9 +216,33 @@ class GuardedEvaluationTest {
                 .isEqualTo(comparison.expected().sqlState());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients",
+                "WITH a AS (SELECT ts, n, 12 / n AS q FROM operands), b(t, m, r) AS (SELECT * FROM a) SELECT m > 0 AND r > 3 FROM b ORDER BY t",
+                "SELECT max(r) FILTER (WHERE n > 0), k FROM (SELECT n, ln(n)::int AS r, n % 2 AS k FROM operands) s GROUP BY k ORDER BY k",
+                "SELECT o.ts, CASE WHEN s.n IS DISTINCT FROM 0 THEN q END FROM operands o LEFT JOIN (SELECT ts, n, 12 / n AS q FROM operands) s ON s.ts = o.ts + 1 ORDER BY 1"
+            })
+    void outerQueryGuardsAColumnOfItsFromItem(String sql) {
+        guardsAClause(sql);
+    }
+
     @Test
-    @ExpectedToFail(value = "a guard does not reach across a subquery", withExceptions = AssertionError.class)
-    void outerQueryGuardsAColumnOfItsFromItem() {
-        guardsAClause("SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
+    void raisesTheErrorOfAColumnThatTheOuterQueryReads() {
+        assertThat(servers.compareQuery(
+                                "SELECT count(CASE WHEN n >= 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients")
+                        .actual()
+                        .sqlState())
+                .isEqualTo("22012");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a guard does not reach into FROM beside a subquery in an expression",
+            withExceptions = AssertionError.class)
+    void outerQueryWithASubqueryGuardsAColumnOfItsFromItem() {
+        guardsAClause(
+                "SELECT sum(CASE WHEN n > (SELECT 0) THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
     }
 }

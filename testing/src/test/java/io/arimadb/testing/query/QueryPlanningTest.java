@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that DuckDB plans incorrectly give PostgreSQL's rows, or are refused. */
 @Tag("process")
@@ -152,12 +151,6 @@ class QueryPlanningTest {
     }
 
     @Test
-    void refusesARangeJoinOfAWindowResultThatIsFilteredByAnInList() {
-        assertRefused(RANGE_JOIN_OF_A_WINDOW);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the query engine cannot plan it", withExceptions = AssertionError.class)
     void computesARangeJoinOfAWindowResultThatIsFilteredByAnInList() {
         assertEqualRows(RANGE_JOIN_OF_A_WINDOW);
     }

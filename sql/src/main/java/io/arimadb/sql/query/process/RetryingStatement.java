@@ -115,7 +115,7 @@ final class RetryingStatement implements RowCursor {
                 return result;
             } catch (ArimadbException e) {
                 lastFailure = e;
-                if (guardedRequest != null && isDataError(e) && !current.hasSideEffect()) {
+                if (guardedRequest != null && mayBeAvoidedByGuards(e) && !current.hasSideEffect()) {
                     startRequest = guardedRequest;
                     guardedRequest = null;
                     dataError = e;
@@ -131,8 +131,10 @@ final class RetryingStatement implements RowCursor {
         }
     }
 
-    private static boolean isDataError(ArimadbException error) {
-        return error.getCode() == ErrorCode.CARDINALITY_VIOLATION
+    /** An internal error of DuckDB's planner is {@code FEATURE_NOT_SUPPORTED}. */
+    private static boolean mayBeAvoidedByGuards(ArimadbException error) {
+        return error.getCode() == ErrorCode.FEATURE_NOT_SUPPORTED
+                || error.getCode() == ErrorCode.CARDINALITY_VIOLATION
                 || error.getCode().getSqlState().startsWith("22");
     }
 

@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.syntax;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Creates syntax tree nodes. */
@@ -26,12 +28,19 @@ public final class Nodes {
         return createLiteral("INTEGER", Integer.toString(value));
     }
 
-    /** Returns the modifier {@code OFFSET 0}. */
-    public static Node createZeroOffset() {
-        return Node.create()
+    /** Adds {@code OFFSET 0} to {@code query}, unless it has a LIMIT or an OFFSET. Returns whether it has added one. */
+    @CanIgnoreReturnValue
+    public static boolean addZeroOffset(Node query) {
+        List<Node> modifiers = new ArrayList<>(query.getNodes("modifiers"));
+        if (modifiers.stream().anyMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"))) {
+            return false;
+        }
+        modifiers.add(Node.create()
                 .setField("type", "LIMIT_MODIFIER")
                 .setField("limit_type", "ROW_COUNT")
-                .setField("offset", createInteger(0));
+                .setField("offset", createInteger(0)));
+        query.setField("modifiers", modifiers);
+        return true;
     }
 
     public static Node createComparison(String type, Node left, Node right) {

@@ -362,7 +362,7 @@ final class CallTranslator {
 
     /** DuckDB computes the arguments and sort keys of an aggregate also for the rows that its FILTER rejects, where they may fail. */
     private static Expr guardValue(Expr value, Node node, Optional<String> guardSql) {
-        boolean isComputedPerRow = !node.hasClass("COLUMN_REF")
+        boolean isComputedPerRow = (!node.hasClass("COLUMN_REF") || DeferredColumns.readsDeferredColumn(value))
                 && (ExpressionTranslator.readsColumn(node)
                         || ExpressionTranslator.containsOutsideSubqueries(node, BuiltInFunctions::isAggregate));
         return isComputedPerRow && guardSql.isPresent()

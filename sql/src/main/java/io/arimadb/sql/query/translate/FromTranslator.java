@@ -149,6 +149,9 @@ public final class FromTranslator {
             sqlNames.add(SqlQuoting.quoteIdentifier(sqlName));
             Expr value =
                     Expr.of(new BoundExpression.ColumnReference(alias, sqlName, types.get(columns.size())), List.of());
+            if (column.isDeferred()) {
+                value = DeferredColumns.readValue(value.sql(), value.type());
+            }
             Expr correlatedValue = value;
             if (value.type().hasIntervals()) {
                 String textName = alias + "_text_" + columns.size();

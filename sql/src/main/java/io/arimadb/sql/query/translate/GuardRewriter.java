@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a query so that DuckDB evaluates an expression only for the rows that pass its {@link Guards}. The result is the
- * same, but needs more time and memory, so it runs only after a data error. See journal/bugs/sql/guarded-errors.md.
+ * same, but needs more time and memory, so it runs only after a data error or a failure to plan. See journal/bugs/sql/guarded-errors.md.
  */
 public final class GuardRewriter {
     /** A field of an aggregate call, whose arguments must be guarded although that repeats a subquery of its FILTER. */
@@ -33,6 +33,10 @@ public final class GuardRewriter {
     private static final int MAX_COPIED_NODE_COUNT = 10_000;
 
     private final Predicate<Node> uncorrelatedQueryTest;
+
+    /** Is false beside a subquery in an expression, in which DuckDB would not match a deferred column with its grouping key. */
+    private final boolean defersErrors;
+
     private int copiedNodeCount;
     private boolean isChanged;
 
@@ -48,13 +52,19 @@ public final class GuardRewriter {
         }
     }
 
-    private GuardRewriter(Predicate<Node> uncorrelatedQueryTest) {
+    private GuardRewriter(Predicate<Node> uncorrelatedQueryTest, boolean defersErrors) {
+        this.defersErrors = defersErrors;
         this.uncorrelatedQueryTest = uncorrelatedQueryTest;
     }
 
     /** Returns a rewritten copy of the resolved {@code query}, or empty if it has no guard that DuckDB may ignore. */
     public static Optional<Node> rewriteStatement(Node query, Predicate<Node> uncorrelatedQueryTest) {
-        GuardRewriter rewriter = new GuardRewriter(uncorrelatedQueryTest);
+        GuardRewriter rewriter = new GuardRewriter(
+                uncorrelatedQueryTest,
+                /* defersErrors= */ !query.containsMatch(node -> node.hasClass("SUBQUERY"))
+                        && query.containsMatch(node -> !node.equals(query)
+                                && isProjection(node)
+                                && node.getNodes("select_list").stream().anyMatch(GuardRewriter::hasOperation)));
         Node copy = query.copyTree();
         rewriter.rewriteNode(copy, new Context(Guards.NONE, null, /* isInSubquery= */ false));
         return rewriter.isChanged ? Optional.of(copy) : Optional.empty();
@@ -140,19 +150,26 @@ public final class GuardRewriter {
         }
     }
 
-    /** An OFFSET keeps DuckDB from mixing the conditions of the outer query with those of {@code query}. */
+    /** An OFFSET keeps DuckDB from mixing the conditions of the outer query with those of {@code query}, and from moving them below a window, which it can then fail to plan. */
     private void rewriteDerivedTable(Node query, Context context) {
-        List<Node> modifiers = query.getNodes("modifiers");
-        if (query.containsMatch(node -> node.hasValue("where_clause"))
-                && !query.hasType("RECURSIVE_CTE_NODE")
-                && modifiers.stream().noneMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"))) {
-            query.setField(
-                    "modifiers",
-                    Stream.concat(modifiers.stream(), Stream.of(Nodes.createZeroOffset()))
-                            .toList());
+        if (defersErrors && isProjection(query)) {
+            query.setField(DeferredColumns.DEFERS_ERRORS, true);
             isChanged = true;
         }
+        if (query.containsMatch(node -> node.hasValue("where_clause") || node.hasClass("WINDOW"))
+                && !query.hasType("RECURSIVE_CTE_NODE")) {
+            isChanged |= Nodes.addZeroOffset(query);
+        }
         rewriteQuery(query, context.isInSubquery());
+    }
+
+    /** Returns whether PostgreSQL merges the subquery {@code query} into its parent, where it evaluates each column at its uses. */
+    private static boolean isProjection(Node query) {
+        return query.hasType("SELECT_NODE")
+                && !query.hasValue("modifiers")
+                && !query.hasValue("group_sets")
+                && !query.hasValue("having")
+                && query.getNodes("select_list").stream().noneMatch(BuiltInFunctions::dependsOnRow);
     }
 
     private void rewriteCase(Node node, Context context) {
@@ -238,7 +255,7 @@ public final class GuardRewriter {
         }
         // In reverse order, each guard is copied before it gets its own CASE.
         for (int index = operands.size() - 1; index > 0; index--) {
-            if (canFail(operands.get(index))) {
+            if (needsGuard(operands.get(index))) {
                 guarder.accept(operands.get(index), copyConditions(guardsByIndex.get(index)));
             }
         }
@@ -263,7 +280,9 @@ public final class GuardRewriter {
     private void guardValue(Node value, List<Node> conditions) {
         if (value.isCallOf("row")) {
             value.getArguments().forEach(field -> guardValue(field, conditions));
-        } else if (!conditions.isEmpty() && canFail(value) && !value.containsMatch(BuiltInFunctions::isSetReturning)) {
+        } else if (!conditions.isEmpty()
+                && needsGuard(value)
+                && !value.containsMatch(BuiltInFunctions::isSetReturning)) {
             value.replaceWith(Nodes.createCase(conditions, Nodes.createNull(), value));
             isChanged = true;
         }
@@ -373,6 +392,11 @@ public final class GuardRewriter {
     private static boolean isRepeatable(Node expression) {
         return !expression.containsMatch(BuiltInFunctions::isVolatile)
                 && !ExpressionTranslator.containsOutsideSubqueries(expression, BuiltInFunctions::isSetReturning);
+    }
+
+    /** Any column may be a deferred one. */
+    private boolean needsGuard(Node expression) {
+        return canFail(expression) || (defersErrors && ExpressionTranslator.readsColumn(expression));
     }
 
     private static boolean canFail(Node expression) {

@@ -14,8 +14,13 @@ record Query(String sql, List<Column> columns) {
      *
      * @param correlatedValue the value for a subquery or a lateral item, or null if it cannot be used there. DuckDB
      *     evaluates those once for equal values, and 1 month equals 30 days, so an interval is passed as text.
+     * @param isDeferred whether the query returns the value as {@link DeferredColumns} describes
      */
-    record Column(String name, Expr value, @Nullable Expr correlatedValue) {
+    record Column(String name, Expr value, @Nullable Expr correlatedValue, boolean isDeferred) {
+        Column(String name, Expr value, @Nullable Expr correlatedValue) {
+            this(name, value, correlatedValue, /* isDeferred= */ false);
+        }
+
         Column(String name, Expr value) {
             this(name, value, value.type().hasIntervals() ? null : value);
         }

@@ -116,7 +116,9 @@ public final class QueryTranslator {
                 "%d column names are given for %d columns".formatted(names.size(), columns.size()));
         for (int index = 0; index < names.size(); index++) {
             Query.Column column = columns.get(index);
-            columns.set(index, new Query.Column(names.get(index), column.value(), column.correlatedValue()));
+            columns.set(
+                    index,
+                    new Query.Column(names.get(index), column.value(), column.correlatedValue(), column.isDeferred()));
         }
         return new Query(query.sql(), columns);
     }

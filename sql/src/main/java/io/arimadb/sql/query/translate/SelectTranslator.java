@@ -76,6 +76,9 @@ final class SelectTranslator {
                 + having
                 + CatalogOrder.formatDefaultOrder(select, scope)
                 + translateOrderAndLimit(select, columns, scope, !distinct.equals("DISTINCT "));
+        if (select.isTrue(DeferredColumns.DEFERS_ERRORS)) {
+            columns.replaceAll(DeferredColumns::deferError);
+        }
         String input = frameBounds.extendInput(
                 (from == null ? "" : " FROM " + from.sql()) + where, fromTranslator.getRelationAliases());
         return new Query(
