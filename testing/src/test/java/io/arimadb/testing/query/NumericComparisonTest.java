@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stored numeric is compared exactly with numbers that round to its double, as in PostgreSQL. */
 @Tag("process")
@@ -132,10 +133,17 @@ class NumericComparisonTest {
                 "SELECT id FROM compared UNION SELECT n FROM compared_integers",
                 "SELECT coalesce(n, id) FROM compared JOIN compared_integers USING (ts)",
                 "SELECT greatest(id, 871687120000000011) FROM compared",
+                "VALUES ((SELECT id FROM compared WHERE ts = 1)), (871687120000000011)",
                 "SELECT CASE WHEN ts = 1 THEN 871687120000000011::numeric ELSE id END FROM compared"
             })
     void refusesAResultThatWouldRoundAnInteger(String sql) {
         assertThat(servers.compareQuery(sql).actual().toString()).contains("22003");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a computed numeric is compared as a double", withExceptions = AssertionError.class)
+    void comparesAComputedNumericExactly() throws SQLException {
+        assertEqualRows(-1, List.of(SELECT_IDS.formatted("id + 0 = 871687120000000011")));
     }
 
     /** The scan evaluates the subquery once, and compares the column with its value. */

@@ -6,7 +6,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.bound.BoundExpression;
@@ -192,7 +191,11 @@ public final class FromTranslator {
         return new Query(
                 rows.stream()
                         .map(row -> Expr.joinSql(
-                                Streams.zip(row.stream(), types.stream(), CastTranslator::castValue)
+                                IntStream.range(0, columnCount)
+                                        .mapToObj(index -> StoredNumerics.castToCommonType(
+                                                row.get(index),
+                                                types.get(index),
+                                                Lists.transform(rows, other -> other.get(index))))
                                         .toList(),
                                 ", "))
                         .collect(joining("), (", "VALUES (", ")")),

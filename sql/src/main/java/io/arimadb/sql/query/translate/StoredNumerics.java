@@ -60,12 +60,13 @@ final class StoredNumerics {
     /** Converts {@code value} to the common {@code type} of {@code values}. If one of those is stored, an integer that would be rounded fails. */
     static Expr castToCommonType(Expr value, SqlType type, List<Expr> values) {
         if (value.type().isArray()
-                && type.isArray()
+                && type.pgType().getElementType() == PgType.NUMERIC
                 && values.stream().anyMatch(other -> isStored(getElement(other)))) {
             return CastTranslator.mapElements(
                     value, element -> castToCommonType(element, type.getElementType(), values));
         }
         return type.pgType() == PgType.NUMERIC
+                        && !type.isDecimal()
                         && isLongInteger(value)
                         && values.stream().anyMatch(other -> isStored(getElement(other)))
                 ? convertNumber(value, "java_convert_without_rounding({0}::VARCHAR)", type)
