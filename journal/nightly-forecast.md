@@ -22,3 +22,13 @@ While the blocks of an ordered scan do not overlap, their first pages grow to 19
 | **Read ahead until each worker has its own series** | Chosen. The window grows only while the consumer waits and a slot is free, and only with optional memory |
 
 A forecast of 48 steps takes about 6 KB in the window, so a heap of 4.8 GiB covers 110,000 series. When the window cannot grow, idle workers take batches from all holders in turn. The requests are now built on the tasks' threads.
+
+## Measurements
+
+Three successive runs on six one-core workers of one machine, whose load was four to five times its cores. It has neither the round trips nor the placement of a cluster. The sums of the forecasts were equal.
+
+| Seconds | Before | After |
+|---|---|---|
+| 4,000 series of 30,000 rows | 10.0, 7.7, 6.2 | 9.9, 7.6, 6.7 |
+| 40,000 series of 100 rows | 15.6, 13.6, 15.5 | 14.1, 9.5, 9.3 |
+| The same with `LIMIT 1`, the median of five | 3.0 | 1.2 |
