@@ -49,6 +49,9 @@ public final class SeriesBatches {
     /** The request, the response and the thread of a task whose worker writes the results. */
     private static final long BYTES_PER_WRITING_TASK = 64 << 10;
 
+    /** A view of its ordinals, and an entry under each replica. */
+    private static final long BYTES_PER_QUEUED_BATCH = 256;
+
     /** One task reads while the other computes. */
     private static final int TASKS_PER_CORE = 2;
 
@@ -171,16 +174,18 @@ public final class SeriesBatches {
             IntFunction<SeriesItem> itemFactory,
             Function<SeriesBatchResponse, T> mapper) {
         TableSnapshot table = operation.context.getSnapshot();
+        int batchSize = chooseBatchSize(operation);
+        long taskBytes =
+                operation.targetReserver == null ? operation.resultBytesPerSeries * batchSize : BYTES_PER_WRITING_TASK;
+        int concurrency = chooseConcurrency(taskBytes);
+        long queueBytes = (long) Integer.BYTES * ordinals.size()
+                + BYTES_PER_QUEUED_BATCH * Math.ceilDiv(ordinals.size(), batchSize);
+        MemoryBudget.Reservation reservation = budget.reserveBytes(
+                operation.context.getOwner(), PURPOSE, concurrency * taskBytes + queueBytes, MEMORY_TIMEOUT);
         BatchQueue queue = new BatchQueue(
-                groupOrdinals(table, ordinals, chooseBatchSize(operation)),
+                groupOrdinals(table, ordinals, batchSize),
                 group -> listHolders(table, group.get(group.size() / 2)),
                 listTaskSlots());
-        long taskBytes = operation.targetReserver == null
-                ? operation.resultBytesPerSeries * chooseBatchSize(operation)
-                : BYTES_PER_WRITING_TASK;
-        int concurrency = chooseConcurrency(taskBytes);
-        MemoryBudget.Reservation reservation =
-                budget.reserveBytes(operation.context.getOwner(), PURPOSE, concurrency * taskBytes, MEMORY_TIMEOUT);
         return mapBatches(queue, concurrency, batch -> {
                     try {
                         return mapper.apply(runTask(

@@ -84,7 +84,7 @@ public final class SeriesAnalyses {
     private static final long RETAINED_BYTES_PER_MODEL_BYTE = 4;
 
     /** A step, a gap or a residual, as a message and as the row of a result. */
-    private static final long BYTES_PER_STEP = 200;
+    public static final long BYTES_PER_STEP = 200;
 
     private static final long BYTES_PER_GAP = 200;
     private static final long BYTES_PER_RESIDUAL = 96;

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -38,7 +39,6 @@ import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +64,7 @@ public final class SeriesSearches {
     private static final int MAX_CONCURRENT_LONG_SERIES = 4;
 
     /** Bounds the ids that are objects at once. */
-    private static final int MAX_ADDED_SERIES_COUNT = 1 << 16;
+    private static final int MAX_ADDED_SERIES_COUNT = 1 << 12;
 
     private final SeriesBatches batches;
     private final CatalogFitService fits;
@@ -225,9 +225,14 @@ public final class SeriesSearches {
         }
 
         private List<Integer> listOrdinals(BitSet skippedOrdinals) {
-            return Ints.asList(Arrays.stream(request.series().selection().listOrdinals(table))
-                    .filter(ordinal -> !skippedOrdinals.get(ordinal))
-                    .toArray());
+            SeriesSelection selection = request.series().selection();
+            return selection.ids() == null && skippedOrdinals.isEmpty()
+                    // This list takes no memory for each series.
+                    ? ContiguousSet.closedOpen(0, table.series().size()).asList()
+                    : Ints.asList(selection
+                            .streamOrdinals(table)
+                            .filter(ordinal -> !skippedOrdinals.get(ordinal))
+                            .toArray());
         }
 
         private SeriesItem createOutputItem(int ordinal, SeriesDictionary outputSeries) {

@@ -77,14 +77,14 @@ public record SeriesSelection(
 
     /** Returns the selected ordinals in ascending order, or throws for an id that the table has never had. */
     public int[] listOrdinals(TableSnapshot table) {
+        return streamOrdinals(table).toArray();
+    }
+
+    /** As {@link #listOrdinals}. Without {@code ids}, it takes no memory for each series. */
+    public IntStream streamOrdinals(TableSnapshot table) {
         return ids == null
                 ? IntStream.range(0, Math.min(ordinalLimit, table.series().size()))
-                        .toArray()
-                : ids.stream()
-                        .mapToInt(id -> getOrdinal(table, id))
-                        .sorted()
-                        .distinct()
-                        .toArray();
+                : ids.stream().mapToInt(id -> getOrdinal(table, id)).sorted().distinct();
     }
 
     /** As {@link #listOrdinals}, in the order of their ids. Without {@code ids}, it takes no memory for each series. */

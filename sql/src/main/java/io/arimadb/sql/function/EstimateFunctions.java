@@ -124,14 +124,11 @@ final class EstimateFunctions {
                 Iterables.transform(source.regressors().values(), BatchRegressors::request),
                 timeType);
         SeriesAnalyses analyses = scope.getCoordinator().getSeriesAnalyses();
-        return new SqlFunction.Rows<>(source.table().sumStoredRows() / 1000, () -> {
-            Stream<SeriesAnalyses.Result<SeriesAnalyses.ModelEstimates>> results =
-                    models.analyzeModels(input -> analyses.estimateReadings(source, input, query));
-            // Unlike flatMap, this holds one page of a series at a time.
-            return Streams.stream(Iterators.concat(
-                            Iterators.transform(results.iterator(), result -> iterateRows(rows, result))))
-                    .onClose(results::close);
-        });
+        return new SqlFunction.Rows<>(
+                source.table().sumStoredRows() / 1000,
+                () -> SeriesModels.flattenLazily(
+                        models.analyzeModels(input -> analyses.estimateReadings(source, input, query)),
+                        result -> iterateRows(rows, result)));
     }
 
     private static Iterator<SeriesRow> iterateRows(

@@ -1,6 +1,7 @@
 package io.arimadb.sql.function;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -111,6 +112,7 @@ final class ForecastEachFunctions {
                             .getSeriesAnalyses()
                             .forecastFromRows(source, rows, fromNewestRows, stepCount, level, varianceMode);
         } else {
+            scope.reserveBytes("a forecast", SeriesAnalyses.BYTES_PER_STEP * stepCount);
             ForecastWarnings.listWarnings(models).forEach(scope.getContext()::sendWarning);
             analysis = rows -> Streams.stream(rows)
                     .map(model -> SeriesAnalyses.forecastFromFit(model, stepCount, level, varianceMode));
@@ -118,10 +120,11 @@ final class ForecastEachFunctions {
         ZoneId zone = scope.getContext().getTimeZone();
         return new SqlFunction.Rows<>(
                 models.estimateSeriesCount() * stepCount,
-                () -> models.analyzeModels(rows -> hasMergedFit(call)
+                () -> SeriesModels.flattenLazily(
+                        models.analyzeModels(rows -> hasMergedFit(call)
                                 ? analysis.apply(rows)
-                                : addRegressions(call, models, analysis.apply(rows)))
-                        .flatMap(result -> listSteps(result, zone)));
+                                : addRegressions(call, models, analysis.apply(rows))),
+                        result -> iterateSteps(result, zone)));
     }
 
     /** A series whose regressors lack a future value gets that error. */
@@ -162,12 +165,13 @@ final class ForecastEachFunctions {
         return call.arguments().containsKey(FIT_ID.name()) || ForecastFunctions.hasModelName(call);
     }
 
-    private static Stream<StepRow> listSteps(SeriesAnalyses.Result<Forecast> result, ZoneId zone) {
+    private static Iterator<StepRow> iterateSteps(SeriesAnalyses.Result<Forecast> result, ZoneId zone) {
         Forecast forecast = result.value();
         return forecast == null
-                ? Stream.of(new StepRow(result.seriesId(), null, result.error()))
-                : ForecastFunctions.listRows(forecast, zone).stream()
-                        .map(step -> new StepRow(result.seriesId(), step, null));
+                ? Iterators.singletonIterator(new StepRow(result.seriesId(), null, result.error()))
+                : Iterators.transform(
+                        ForecastFunctions.listRows(forecast, zone).iterator(),
+                        step -> new StepRow(result.seriesId(), step, null));
     }
 
     private static SqlFunction.Rows<SeriesAnalyses.Result<BacktestResult>> backtestSeries(FunctionCall call) {

@@ -124,7 +124,7 @@ final class ForecastWarnings {
         RangeMap<Integer, Long> changed = SeriesRanges.findFirstPartitions(
                 table.schema().getKeyCodec(), table.getRowRangesChangedSince(fit.snapshotVersion()), times);
         return table.hasChangedRowsSince(fit.snapshotVersion(), times)
-                && Arrays.stream(selection.listOrdinals(table)).anyMatch(ordinal -> changed.get(ordinal) != null);
+                && selection.streamOrdinals(table).anyMatch(ordinal -> changed.get(ordinal) != null);
     }
 
     private static SeriesSelection getSelection(TableSnapshot table, FitRow fit) {

@@ -1,6 +1,7 @@
 package io.arimadb.sql.function;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -113,10 +114,11 @@ final class GapsFunction {
         var converter = new TimeConverter(getKeyType(call), scope.getContext().getTimeZone());
         return new SqlFunction.Rows<>(
                 table.series().size(),
-                () -> scope.getCoordinator()
-                        .getSeriesAnalyses()
-                        .listDefects(request, table, maxRows.orElse(MAX_ROW_COUNT))
-                        .flatMap(series -> {
+                () -> SeriesModels.flattenLazily(
+                        scope.getCoordinator()
+                                .getSeriesAnalyses()
+                                .listDefects(request, table, maxRows.orElse(MAX_ROW_COUNT)),
+                        series -> {
                             SeriesDefects defects = series.value();
                             if (defects == null) {
                                 throw new ArimadbException(
@@ -127,8 +129,9 @@ final class GapsFunction {
                                 throw createLimitError(
                                         "series %s has %d gaps".formatted(series.seriesId(), defects.gapCount()));
                             }
-                            return defects.earliest().stream()
-                                    .map(defect -> new Row(series.seriesId(), defect, converter));
+                            return Iterators.transform(
+                                    defects.earliest().iterator(),
+                                    defect -> new Row(series.seriesId(), defect, converter));
                         }));
     }
 

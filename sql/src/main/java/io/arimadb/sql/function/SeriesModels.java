@@ -1,6 +1,8 @@
 package io.arimadb.sql.function;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -82,6 +84,12 @@ interface SeriesModels {
             scan.close();
             throw e;
         }
+    }
+
+    /** As {@link Stream#flatMap}, whose iterator would buffer all rows of a series. */
+    static <T, R> Stream<R> flattenLazily(Stream<T> results, Function<T, Iterator<R>> rowFactory) {
+        return Streams.stream(Iterators.concat(Iterators.transform(results.iterator(), rowFactory::apply)))
+                .onClose(results::close);
     }
 
     /** A table of models can outlive its cluster, so it finds its source table by name. */

@@ -34,6 +34,21 @@ class SeriesStreamTest extends KeyedTableTestBase {
     }
 
     @Test
+    void storedForecastsReserveTheStepsOfOneSeries() throws SQLException {
+        insertSeries("only", 100, "true");
+        execute("SELECT * FROM arima_fit_each('t', 'value', '(1,0,0)', 'models')");
+        MemoryBudget budget = EmbeddedCluster.getShared().getCoordinator().getMemoryBudget();
+        try {
+            execute("BEGIN; DECLARE forecasts CURSOR FOR SELECT * FROM arima_forecast_each('models', 100000)");
+
+            assertThat(queryRows("FETCH 1 FROM forecasts")).hasSize(1);
+            assertThat(budget.getUserBytes(UserIdentity.FIRST_ADMINISTRATOR)).isGreaterThan(100_000L * 100);
+        } finally {
+            execute("ROLLBACK");
+        }
+    }
+
+    @Test
     void idleCursorReturnsItsMemoryAndContinues() throws SQLException {
         execute("SELECT * FROM arima_generate('u', 2000, series_count => 40, ar => '{0.5}')");
         execute("SELECT * FROM arima_fit_each('u', 'value', '(1,0,0)', 'models')");
