@@ -23,9 +23,17 @@ While the blocks of an ordered scan do not overlap, their first pages grow to 19
 
 A forecast of 48 steps takes about 6 KB in the window, so a heap of 4.8 GiB covers 110,000 series. When the window cannot grow, idle workers take batches from all holders in turn. The requests are now built on the tasks' threads.
 
+With both changes, the reference cluster took 100 s on slower hosts. Its thread dumps showed what remained.
+
+| Seconds | Cause | Change |
+|---|---|---|
+| 13 | The first scan of the models had its 64 calls on one replica group at a time | A table of more blocks than that is read in the order of writing, which alternates between the workers. That gives up the order of the series, which no page promised. A batch ends with its holders' series |
+| About 40 | The second scan was suspended between its batches, and resumed with small pages | The same, and a resumed scan keeps its page size |
+| About 25 and 15 | The session's thread, and DuckDB, which only tested `error IS NULL` | That test on a function's rows needs no DuckDB |
+
 ## Measurements
 
-Three successive runs on six one-core workers of one machine, whose load was four to five times its cores. It has neither the round trips nor the placement of a cluster. The sums of the forecasts were equal.
+Three successive runs, before the last three changes, on six one-core workers of one machine, whose load was four to five times its cores. It has neither the round trips nor the placement of a cluster. The sums of the forecasts were equal.
 
 | Seconds | Before | After |
 |---|---|---|

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.util.concurrent.ListenableFutureTask;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.Blocking;
@@ -15,12 +16,14 @@ import io.arimadb.rpc.scheduler.Attempt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
@@ -46,7 +49,7 @@ final class BatchWindow<I, T> extends AbstractIterator<T> implements AutoCloseab
     private static final int RETAINED_BYTES_DIVISOR = 3;
 
     private final BatchJob<I, T> job;
-    private final Iterator<List<I>> unreadBatches;
+    private final PeekingIterator<I> unreadInputs;
     private final InputStack<I> spilledBatches;
     private final IntFunction<List<Integer>> holderFinder;
     private final TaskSize taskSize;
@@ -110,7 +113,7 @@ final class BatchWindow<I, T> extends AbstractIterator<T> implements AutoCloseab
         this.taskSize = taskSize;
         this.holderFinder = holderFinder;
         this.reservation = reservation;
-        unreadBatches = Iterators.partition(inputs, taskSize.inputCount());
+        unreadInputs = Iterators.peekingIterator(inputs);
         spilledBatches = new InputStack<>(job, spillDirectory);
         slotCount = Math.max(1, slots.size());
         queue = new LocalityQueue(slots);
@@ -184,14 +187,37 @@ final class BatchWindow<I, T> extends AbstractIterator<T> implements AutoCloseab
     }
 
     private boolean canGrow() {
-        return unreservedIndexes.isEmpty() && (!spilledBatches.isEmpty() || unreadBatches.hasNext());
+        return unreservedIndexes.isEmpty() && (!spilledBatches.isEmpty() || unreadInputs.hasNext());
     }
 
     private void readBatch() {
-        List<I> inputs = spilledBatches.isEmpty() ? unreadBatches.next() : spilledBatches.popBatch();
+        List<I> inputs = spilledBatches.isEmpty() ? readInputs() : spilledBatches.popBatch();
         addBatch(new Batch(
                 nextIndex, inputs, taskSize.maxResultBytes(), taskSize.maxResultBytes() / RETAINED_BYTES_DIVISOR));
         nextIndex += inputs.size();
+    }
+
+    /** Ends a batch early where a run of series with the same holders ends. Scattered series fill whole batches. */
+    private List<I> readInputs() {
+        List<I> inputs = new ArrayList<>();
+        Set<Integer> holderIds = Set.copyOf(findHolders(requireNonNull(unreadInputs.peek())));
+        inputs.add(unreadInputs.next());
+        boolean isRun = true;
+        while (inputs.size() < taskSize.inputCount() && unreadInputs.hasNext()) {
+            if (isRun && !holderIds.containsAll(findHolders(requireNonNull(unreadInputs.peek())))) {
+                if (inputs.size() > 1) {
+                    break;
+                }
+                isRun = false;
+            }
+            inputs.add(unreadInputs.next());
+        }
+        return inputs;
+    }
+
+    private List<Integer> findHolders(I input) {
+        int ordinal = job.findOrdinal(input);
+        return ordinal < 0 ? List.of() : holderFinder.apply(ordinal);
     }
 
     /** The memory of a finished batch is part of what the caller has just removed. */
@@ -216,8 +242,7 @@ final class BatchWindow<I, T> extends AbstractIterator<T> implements AutoCloseab
         while (!unreservedIndexes.isEmpty() && reserveResults(getBatch(unreservedIndexes.first()))) {
             Batch batch = getBatch(unreservedIndexes.removeFirst());
             windowBytes += batch.resultBytes;
-            int ordinal = job.findOrdinal(batch.inputs.get(batch.inputs.size() / 2));
-            queue.addBatch(batch.index, ordinal < 0 ? List.of() : holderFinder.apply(ordinal));
+            queue.addBatch(batch.index, findHolders(batch.inputs.get(batch.inputs.size() / 2)));
         }
         reservation.shrinkTo(sumBytes(0));
         while (runningCount < slotCount

@@ -45,7 +45,7 @@ final class OrderedScan implements PagedScan {
     private final Deque<BlockScan> suspendedBlocks = new ArrayDeque<>();
 
     private int bufferBytes;
-    private int firstPageBytes;
+    private int firstPageBytes = FIRST_PAGE_BYTES;
     private long remainingLimit;
 
     OrderedScan(TableReader reader, ScanRequest request, BlockScan.Permits permits) {
@@ -80,9 +80,9 @@ final class OrderedScan implements PagedScan {
     @Override
     public void resume(int pageDivisor) {
         bufferBytes = MAX_MEMORY_BYTES / 2 / pageDivisor;
-        firstPageBytes = FIRST_PAGE_BYTES;
+        firstPageBytes = Math.min(firstPageBytes, getMaxFirstPageBytes());
         suspendedBlocks.forEach(scan -> scan.prefetchPage(FIRST_PAGE_BYTES));
-        unreachedBlocks.resume(FIRST_PAGE_BYTES);
+        unreachedBlocks.resume(firstPageBytes);
     }
 
     @Override
@@ -114,15 +114,15 @@ final class OrderedScan implements PagedScan {
             // Blocks that do not overlap are read one at a time, so each later page of theirs is a sequential round
             // trip.
             firstPageBytes = heads.isEmpty()
-                    ? Math.max(
-                            FIRST_PAGE_BYTES,
-                            Math.min(
-                                    PAGE_GROWTH_FACTOR * firstPageBytes,
-                                    bufferBytes / FIRST_PAGE_MEMORY_DIVISOR / BlockQueue.MAX_PREFETCH_COUNT))
+                    ? Math.min(PAGE_GROWTH_FACTOR * firstPageBytes, getMaxFirstPageBytes())
                     : FIRST_PAGE_BYTES;
             addNextPage(unreachedBlocks.remove(firstPageBytes), firstPageBytes);
         }
         return !heads.isEmpty();
+    }
+
+    private int getMaxFirstPageBytes() {
+        return Math.max(FIRST_PAGE_BYTES, bufferBytes / FIRST_PAGE_MEMORY_DIVISOR / BlockQueue.MAX_PREFETCH_COUNT);
     }
 
     /** Copies the rows of {@code head}'s page that no row of another block precedes. */

@@ -20,6 +20,9 @@ public record ScanRequest(
         List<ColumnFilter> filters,
         RowOrder order,
         long limit) {
+    /** A scan fetches the first pages of at most this many blocks before it reaches them. */
+    public static final int MAX_PREFETCHED_BLOCK_COUNT = BlockQueue.MAX_PREFETCH_COUNT;
+
     public static final long NO_LIMIT = Long.MAX_VALUE;
 
     public ScanRequest(

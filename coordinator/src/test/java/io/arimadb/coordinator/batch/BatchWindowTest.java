@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -111,6 +112,20 @@ class BatchWindowTest {
     }
 
     @Test
+    void batchEndsWithTheSeriesOfItsHolder() {
+        List<List<Integer>> batches = new CopyOnWriteArrayList<>();
+        List<Integer> inputs = List.of(0, 1, 2, 500, 501, 100, 200, 300, 400, 600, 700);
+        try (BatchWindow<Integer, Integer> window =
+                openWindow(new TestJob(_ -> 1, (batch, _) -> batches.add(batch)), inputs)) {
+            assertThat(ImmutableList.copyOf(window)).isEqualTo(inputs);
+        }
+
+        assertThat(batches)
+                .containsExactlyInAnyOrder(
+                        List.of(0, 1, 2), List.of(500, 501), List.of(100, 200, 300, 400, 600), List.of(700));
+    }
+
+    @Test
     void otherWorkersTakeTheBatchesOfAStalledHolder() {
         CompletableFuture<Boolean> stolenBatch = new CompletableFuture<>();
         TestJob job = new TestJob(_ -> 1, (inputs, ownerId) -> {
@@ -180,9 +195,13 @@ class BatchWindowTest {
     }
 
     private BatchWindow<Integer, Integer> openWindow(TestJob job) {
+        return openWindow(job, ORDINALS);
+    }
+
+    private BatchWindow<Integer, Integer> openWindow(TestJob job, List<Integer> inputs) {
         return new BatchWindow<>(
                 job,
-                ORDINALS.iterator(),
+                inputs.iterator(),
                 new BatchJob.TaskSize(BATCH_SIZE, TASK_BYTES, TASK_BYTES),
                 ordinal -> List.of(getHolderId(ordinal)),
                 IntStream.range(0, 2 * WORKER_COUNT)

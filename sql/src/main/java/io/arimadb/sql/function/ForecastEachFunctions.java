@@ -1,11 +1,13 @@
 package io.arimadb.sql.function;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.Forecast;
+import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
@@ -13,6 +15,7 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -23,6 +26,7 @@ import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -34,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class ForecastEachFunctions {
     static final Parameter MODEL_TABLE = Parameter.createOptional("model_table", PgType.TEXT);
     static final Parameter FIT_ID = Parameter.createOptional("fit_id", PgType.INT8);
+
+    private static final int MAX_CACHED_REQUEST_COUNT = 32;
 
     private static final ImmutableSet<String> SHARED_PARAMETERS = ImmutableSet.of(
             "steps", "origin_count", "level", "from_newest_rows", "naive_period", "variance", "future_table");
@@ -134,6 +140,12 @@ final class ForecastEachFunctions {
                 call.scope(),
                 models.view(),
                 call.findArgument("future_table", String.class).orElse(null));
+        // The models of a table have few definitions.
+        Map<SearchDefinition, SearchRequest> requests = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(MAX_CACHED_REQUEST_COUNT)
+                .<SearchDefinition, SearchRequest>build()
+                .asMap();
         return results.map(result -> {
             SeriesAnalyses.Model model = result.model();
             try {
@@ -141,7 +153,8 @@ final class ForecastEachFunctions {
                         ? new SeriesAnalyses.Result<>(
                                 model,
                                 regressions.addRegression(
-                                        model.readRequest(),
+                                        requests.computeIfAbsent(
+                                                model.stored().getDefinition(), _ -> model.readRequest()),
                                         model.seriesId(),
                                         () -> model.readFit().model(),
                                         errors),

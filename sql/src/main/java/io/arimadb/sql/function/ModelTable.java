@@ -65,14 +65,31 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
         return table.storedRowCount();
     }
 
-    /** Returns the models in the order of the table's key.  */
+    /**
+     * Returns the models in the order of the table's key, unless it has more blocks than a scan prefetches. Those that {@code arima_fit_each} has just
+     * written would then be read from a few workers at a time, while their order of writing alternates between all.
+     */
     @Override
     public Stream<SeriesAnalyses.Model> scanModels() {
+        return scanModels(
+                table.blockCount() > ScanRequest.MAX_PREFETCHED_BLOCK_COUNT
+                        ? ScanRequest.RowOrder.UNORDERED
+                        : ScanRequest.RowOrder.ASCENDING);
+    }
+
+    @Override
+    public Optional<StoredSeriesModel> findFirstModel() {
+        try (Stream<SeriesAnalyses.Model> models = scanModels(ScanRequest.RowOrder.ASCENDING)) {
+            return models.findFirst().map(SeriesAnalyses.Model::stored);
+        }
+    }
+
+    private Stream<SeriesAnalyses.Model> scanModels(ScanRequest.RowOrder order) {
         var cursor = view.scanRows(new ScanRequest(
                 table.name(),
                 List.of(0, table.schema().getColumnIndex(STATE_COLUMN)),
                 KeyRange.ALL,
-                ScanRequest.RowOrder.ASCENDING,
+                order,
                 ScanRequest.NO_LIMIT));
         Map<Long, Optional<String>> namesByIdentity = new ConcurrentHashMap<>();
         return Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))

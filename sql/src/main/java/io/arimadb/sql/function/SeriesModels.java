@@ -35,11 +35,7 @@ interface SeriesModels {
     /** The stream must be closed. */
     Stream<SeriesAnalyses.Model> scanModels();
 
-    default Optional<StoredSeriesModel> findFirstModel() {
-        try (Stream<SeriesAnalyses.Model> models = scanModels()) {
-            return models.findFirst().map(SeriesAnalyses.Model::stored);
-        }
-    }
+    Optional<StoredSeriesModel> findFirstModel();
 
     default Optional<String> findSourceName() {
         return findFirstModel().map(model -> model.getDefinition().getTableName());

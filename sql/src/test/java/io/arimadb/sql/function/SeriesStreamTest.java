@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The functions that stream the results of many series. */
 class SeriesStreamTest extends KeyedTableTestBase {
@@ -31,6 +33,44 @@ class SeriesStreamTest extends KeyedTableTestBase {
                 .isEqualTo(expectedRows);
         assertThat(queryRows("SELECT series_id, time FROM arima_fill_each('models') WHERE error IS NULL ORDER BY 1, 2"))
                 .isEqualTo(expectedRows);
+    }
+
+    /** The LIMIT has DuckDB compute the same query. */
+    @ParameterizedTest
+    @CsvSource({"error IS NULL, 3", "error IS NOT NULL, 1", "step ISNULL, 1", "f.step IS NULL, 1"})
+    void testOfNullSelectsTheSameRowsAsDuckDb(String condition, int expectedCount) throws SQLException {
+        insertSeries("fitted", 100, "true");
+        insertSeries("short", 1, "true");
+        execute("SELECT * FROM arima_fit_each('t', 'value', '(1,0,0)', 'models')");
+        String query =
+                "SELECT series_id, forecast AS error, step FROM arima_forecast_each('models', 3) f WHERE " + condition;
+
+        assertThat(queryRows(query)).hasSize(expectedCount).isEqualTo(queryRows(query + " LIMIT 9"));
+    }
+
+    /** Such a table is read in the order of its blocks. */
+    @Test
+    void tableOfManyBlocksGivesEachModelOnce() throws SQLException {
+        execute("SELECT * FROM arima_generate('u', 3500, series_count => 70, ar => '{0.5}')");
+        execute("SELECT * FROM arima_fit_each('u', 'value', '(1,0,0)', 'models')");
+        String query =
+                "SELECT series_id, forecast FROM arima_forecast_each('%s', 1, from_newest_rows => true) ORDER BY 1";
+        try {
+            execute("BEGIN; CREATE TABLE copied_models AS SELECT series_id, model_state FROM models WHERE false");
+            for (int seriesId = 70; seriesId > 0; seriesId--) {
+                execute(
+                        "SAVEPOINT flush; INSERT INTO copied_models SELECT series_id, model_state FROM models WHERE series_id = "
+                                + seriesId);
+            }
+
+            assertThat(queryRows("SELECT block_count > 64 FROM arimadb_tables WHERE table_name = 'copied_models'"))
+                    .containsExactly("t");
+            assertThat(queryRows(query.formatted("copied_models")))
+                    .hasSize(70)
+                    .isEqualTo(queryRows(query.formatted("models")));
+        } finally {
+            execute("ROLLBACK");
+        }
     }
 
     @Test

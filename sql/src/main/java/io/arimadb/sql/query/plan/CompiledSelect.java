@@ -2,11 +2,15 @@ package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
+import io.arimadb.common.Blocking;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Scan;
+import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.FromTranslator;
 import java.util.ArrayList;
@@ -35,7 +39,8 @@ record CompiledSelect(
 
     /**
      * Returns a plan without DuckDB if {@code query} only selects columns of one source, as
-     * {@code SELECT * FROM arima_fit(...)} does. That saves milliseconds (journal/query-engine.md).
+     * {@code SELECT * FROM arima_fit(...)} does. That saves milliseconds (journal/query-engine.md). The rows of a function may
+     * also be tested for a NULL in one column, as with {@code WHERE error IS NULL}, which spares them two conversions.
      */
     static Optional<CompiledSelect> findProjection(Node query, Map<String, Source> sources) {
         Node table = query.findNode("from_table").orElse(null);
@@ -43,7 +48,7 @@ record CompiledSelect(
                 || table.hasValue("column_name_alias")
                 || table.hasValue(FromTranslator.VISIBLE_COLUMNS)
                 || !table.hasValue("source_name")
-                || hasOtherClauses(query)) {
+                || hasOtherClauses(query, "where_clause")) {
             return Optional.empty();
         }
         String sourceName = table.getText("source_name");
@@ -62,14 +67,35 @@ record CompiledSelect(
                 columnIndexes.add(index);
             }
         }
-        return Optional.of(new CompiledSelect(
-                query,
-                List.copyOf(columns),
-                execution -> execution
-                        .getScanSource(sourceName)
-                        .opener()
-                        .apply(columnIndexes)
-                        .toCursor()));
+        Function<ScanSource, Scan> opener = scans -> scans.opener().apply(columnIndexes);
+        if (query.findNode("where_clause").orElse(null) instanceof Node condition) {
+            boolean selectsNulls = condition.hasType("OPERATOR_IS_NULL");
+            List<Integer> testedIndexes = (selectsNulls || condition.hasType("OPERATOR_IS_NOT_NULL"))
+                            && !condition.getChildren().getFirst().hasClass("STAR")
+                    ? findColumnIndexes(condition.getChildren().getFirst(), sourceColumns)
+                    : List.of();
+            if (testedIndexes.size() != 1 || !(source instanceof FunctionSource<?>)) {
+                return Optional.empty();
+            }
+            opener = scans -> openFilteredScan(scans, columnIndexes, testedIndexes.getFirst(), selectsNulls);
+        }
+        Function<Execution, Scan> scanFactory = opener.compose(execution -> execution.getScanSource(sourceName));
+        return Optional.of(new CompiledSelect(query, List.copyOf(columns), scanFactory.andThen(Scan::toCursor)));
+    }
+
+    private static Scan openFilteredScan(
+            ScanSource source, List<Integer> columnIndexes, int testedIndex, boolean selectsNulls) {
+        Scan scan = source.opener()
+                .apply(Stream.concat(columnIndexes.stream(), Stream.of(testedIndex))
+                        .toList());
+        int columnCount = columnIndexes.size();
+        return Scan.ofRows(Streams.stream(scan.getRows())
+                .filter(row -> {
+                    Blocking.checkInterrupted();
+                    return (row.get(columnCount) == null) == selectsNulls;
+                })
+                .map(row -> row.subList(0, columnCount))
+                .onClose(scan::close));
     }
 
     /**
@@ -92,9 +118,11 @@ record CompiledSelect(
                 query, columns, _ -> Scan.ofRows(Stream.of(row)).toCursor()));
     }
 
-    private static boolean hasOtherClauses(Node select) {
+    private static boolean hasOtherClauses(Node select, String... allowedFields) {
         return select.getNode("cte_map").hasValue("map")
-                || !select.getChildren("cte_map", "select_list", "from_table").isEmpty()
+                || !select.getChildren(ObjectArrays.concat(
+                                new String[] {"cte_map", "select_list", "from_table"}, allowedFields, String.class))
+                        .isEmpty()
                 || SelectBlock.isGrouped(select);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
@@ -93,22 +94,25 @@ public final class RowType<T> {
     /** Returns a value of the Java class that the column's {@link PgType} specifies. */
     public @Nullable Object getValue(T row, int columnIndex) {
         Object value = fields.get(columnIndex).getter().getValue(row);
-        return switch (value) {
-            case double[] array -> Doubles.asList(array);
-            case Enum<?> constant -> Ascii.toLowerCase(constant.name());
-            case null, default -> value;
-        };
+        if (value instanceof double[] array) {
+            return Doubles.asList(array);
+        }
+        return value instanceof Enum<?> constant ? Ascii.toLowerCase(constant.name()) : value;
     }
 
     /** Returns a source that calls {@code rowSupplier} once per scan, and computes only the columns that are read. */
     public ScanSource toScanSource(long estimatedRowCount, Supplier<Stream<T>> rowSupplier) {
-        return new ScanSource(
-                getColumns(),
-                estimatedRowCount,
-                columnIndexes -> Scan.ofRows(rowSupplier
-                        .get()
-                        .map(row -> columnIndexes.stream()
-                                .<@Nullable Object>map(index -> getValue(row, index))
-                                .toList())));
+        return new ScanSource(getColumns(), estimatedRowCount, columnIndexes -> {
+            int[] indexes = Ints.toArray(columnIndexes);
+            return Scan.ofRows(rowSupplier.get().map(row -> getValues(row, indexes)));
+        });
+    }
+
+    private List<@Nullable Object> getValues(T row, int[] columnIndexes) {
+        List<@Nullable Object> values = new ArrayList<>(columnIndexes.length);
+        for (int columnIndex : columnIndexes) {
+            values.add(getValue(row, columnIndex));
+        }
+        return values;
     }
 }
