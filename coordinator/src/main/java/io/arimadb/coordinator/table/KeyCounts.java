@@ -18,9 +18,15 @@ import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The visible rows of a table at and between some keys, which the workers count.
@@ -35,6 +41,13 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     private static final int MAX_CONCURRENT_PROBES = 16;
 
     private static final int MAX_CONCURRENT_SCANS = 64;
+    private static final int MAX_CONCURRENT_NARROW_PROBES = 128;
+
+    /** A probe of this many keys costs little more than its call. */
+    private static final int MAX_NARROW_KEY_COUNT = 1024;
+
+    /** Bounds the memory of a probe, here and on its worker. */
+    static final int MAX_PROBED_KEY_COUNT = 5 << 17;
 
     /** If the probes would send each key more often than this, the blocks are not clustered, and most have few rows between the keys. */
     private static final int MAX_PROBES_PER_KEY = 8;
@@ -51,19 +64,83 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
                 probedBlocks.add(block);
             }
         }
-        boolean repeatsKeys =
-                probedBlocks.stream().mapToLong(counts::countKeysInside).sum()
-                        > (long) MAX_PROBES_PER_KEY * keys.length;
-        var _ = TaskGroup.mapConcurrently(
-                repeatsKeys ? counts.countSparseBlocks(reader, probedBlocks) : probedBlocks,
+        Map<Boolean, List<BlockEntry>> blocksByWidth = probedBlocks.stream()
+                .collect(Collectors.partitioningBy(block -> counts.countKeysInside(block) > MAX_NARROW_KEY_COUNT));
+        List<BlockEntry> wideBlocks = blocksByWidth.getOrDefault(true, List.of());
+        IntSummaryStatistics keyCounts =
+                wideBlocks.stream().mapToInt(counts::countKeysInside).summaryStatistics();
+        boolean repeatsKeys = keyCounts.getSum() > (long) MAX_PROBES_PER_KEY * keys.length;
+        if (keys.length > MAX_PROBED_KEY_COUNT && (repeatsKeys || keyCounts.getMax() > MAX_PROBED_KEY_COUNT)) {
+            return probeSlices(reader, keys, smallBlocks);
+        }
+        counts.probeBlocks(
+                reader, blocksByWidth.getOrDefault(false, List.of()), MAX_CONCURRENT_NARROW_PROBES, smallBlocks);
+        counts.probeBlocks(
+                reader,
+                repeatsKeys ? counts.countSparseBlocks(reader, wideBlocks) : wideBlocks,
                 repeatsKeys ? MAX_CONCURRENT_PROBES : MAX_CONCURRENT_SCANS,
-                block -> {
-                    if (!counts.tryCountGaps(smallBlocks.readKeys(reader, block))) {
-                        counts.probeBlock(reader, block);
-                    }
-                    return block;
-                });
+                smallBlocks);
         return counts;
+    }
+
+    /**
+     * Returns counts whose runs and total of matches are those of {@link #probeKeys}, if each of {@code storedKeys} has one row and no other row
+     * lies between those of a series. Only the first and the last key of each series are probed.
+     *
+     * @param storedKeys ascending keys, each of which is known to have a row
+     * @param prober calls {@link #probeKeys}
+     */
+    static Optional<KeyCounts> probeWholeRuns(KeyCodec codec, long[] storedKeys, Function<long[], KeyCounts> prober) {
+        IntStream.Builder boundIndexes = IntStream.builder().add(0);
+        for (int index = 1; index < storedKeys.length; index++) {
+            if (storedKeys[index] == storedKeys[index - 1]) {
+                return Optional.empty();
+            }
+            if (index + 1 == storedKeys.length || codec.crossesSeries(storedKeys[index - 1], storedKeys[index + 1])) {
+                boundIndexes.add(index);
+            }
+        }
+        int[] indexes = boundIndexes.build().toArray();
+        KeyCounts counts = prober.apply(
+                IntStream.of(indexes).mapToLong(index -> storedKeys[index]).toArray());
+        for (int bound = 0; bound < indexes.length; bound++) {
+            int innerKeyCount = bound == 0 ? 0 : indexes[bound] - indexes[bound - 1] - 1;
+            if (counts.matchCounts[bound] != 1 || (innerKeyCount > 0 && counts.gapCounts[bound] != innerKeyCount)) {
+                return Optional.empty();
+            }
+            counts.matchCounts[bound] += innerKeyCount;
+            counts.gapCounts[bound] -= innerKeyCount;
+        }
+        return Optional.of(counts);
+    }
+
+    /** Each slice starts with the last key of its predecessor, so that the rows between them are counted. */
+    private static KeyCounts probeSlices(TableReader reader, long[] keys, SmallBlockKeys smallBlocks) {
+        KeyCounts counts = new KeyCounts(
+                reader.getTable().schema().getKeyCodec(), keys, new long[keys.length], new long[keys.length]);
+        for (int startIndex = 0; startIndex < keys.length - 1; startIndex += MAX_PROBED_KEY_COUNT - 1) {
+            long[] sliceKeys =
+                    Arrays.copyOfRange(keys, startIndex, Math.min(keys.length, startIndex + MAX_PROBED_KEY_COUNT));
+            KeyCounts slice = probeKeys(
+                    reader.selectRange(new KeyRange(sliceKeys[0], sliceKeys[sliceKeys.length - 1])),
+                    sliceKeys,
+                    smallBlocks);
+            System.arraycopy(slice.matchCounts, 0, counts.matchCounts, startIndex, sliceKeys.length);
+            System.arraycopy(slice.gapCounts, 1, counts.gapCounts, startIndex + 1, sliceKeys.length - 1);
+        }
+        return counts;
+    }
+
+    /** Neighboring blocks tend to have the same replicas, so key order would keep only a few workers busy. */
+    private void probeBlocks(TableReader reader, List<BlockEntry> blocks, int concurrency, SmallBlockKeys smallBlocks) {
+        List<BlockEntry> shuffledBlocks = new ArrayList<>(blocks);
+        Collections.shuffle(shuffledBlocks, reader.getClient().getScheduler().getRandom());
+        var _ = TaskGroup.mapConcurrently(shuffledBlocks, concurrency, block -> {
+            if (!tryCountGaps(smallBlocks.readKeys(reader, block))) {
+                probeBlock(reader, block);
+            }
+            return block;
+        });
     }
 
     static KeyRangeSet getSpan(long[] sortedKeys) {

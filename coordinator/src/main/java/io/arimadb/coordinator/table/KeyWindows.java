@@ -1,12 +1,18 @@
 package io.arimadb.coordinator.table;
 
+import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.ScanBlockRequest;
+import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.block.BlockEncoder;
+import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -32,6 +39,7 @@ record KeyWindows(WriteContext context, TableReader reader) {
     private static final int HEAP_BYTES_PER_KEY = 100;
 
     private static final int MAX_CONCURRENT_WINDOWS = 16;
+    private static final int MAX_CONCURRENT_SCANS = 8;
 
     /** A block whose partitions have fewer rows on average, as with one distant time, is not divided by partition. */
     private static final int MIN_PART_ROW_COUNT = 256;
@@ -81,25 +89,45 @@ record KeyWindows(WriteContext context, TableReader reader) {
 
     /** Returns the ascending keys in {@code window}, or empty if they are too many. */
     private Optional<long[]> readWindow(KeyRange window) {
-        LongStream.Builder keys = LongStream.builder();
-        int keyCount = 0;
-        try (RowCursor cursor = context.scanRows(
-                reader.selectRange(window),
-                List.of(BlockCursor.KEY_COLUMN),
-                List.of(),
-                ScanRequest.RowOrder.UNORDERED)) {
-            for (RowBatch rows = cursor.readBatch(); rows != null; rows = cursor.readBatch()) {
-                keyCount += rows.getRowCount();
-                if (keyCount > MAX_KEY_COUNT) {
-                    return Optional.empty();
-                }
-                Arrays.stream(rows.getColumn(0).getLongs(), 0, rows.getRowCount())
-                        .forEach(keys);
-            }
+        TableReader windowReader = reader.selectRange(window);
+        AtomicLong keyCount = new AtomicLong();
+        List<List<ByteString>> pagesByBlock = TaskGroup.mapConcurrently(
+                windowReader.listBlocks(), MAX_CONCURRENT_SCANS, block -> readPages(windowReader, block, keyCount));
+        if (keyCount.get() > MAX_KEY_COUNT) {
+            return Optional.empty();
         }
-        long[] sortedKeys = keys.build().toArray();
-        Arrays.sort(sortedKeys);
-        return Optional.of(sortedKeys);
+        List<RowBatch> pages = pagesByBlock.stream()
+                .flatMap(List::stream)
+                .map(page -> RowBatchCodec.decode(page.toByteArray()))
+                .filter(page -> page.getRowCount() > 0)
+                .sorted(Comparator.comparingLong(page -> page.getLong(0, 0)))
+                .toList();
+        long[] keys = new long[pages.stream().mapToInt(RowBatch::getRowCount).sum()];
+        int offset = 0;
+        for (RowBatch page : pages) {
+            System.arraycopy(page.getColumn(0).getLongs(), 0, keys, offset, page.getRowCount());
+            offset += page.getRowCount();
+        }
+        Arrays.sort(keys);
+        return Optional.of(keys);
+    }
+
+    /** Returns the encoded keys of {@code block}, and adds their number to {@code keyCount}. It stops once that exceeds the limit. */
+    private static List<ByteString> readPages(TableReader windowReader, BlockEntry block, AtomicLong keyCount) {
+        ScanBlockRequest.Builder request = ScanBlockRequest.newBuilder()
+                .setBlock(block.toVisibleBlock())
+                .setTombstones(windowReader.selectTombstones(List.of(block)))
+                .addColumnIndexes(BlockCursor.KEY_COLUMN)
+                .setRange(BlockMessages.toMessage(windowReader.getRange()));
+        List<ByteString> pages = new ArrayList<>();
+        for (boolean hasRows = true; hasRows && keyCount.get() <= MAX_KEY_COUNT; ) {
+            ScanBlockResponse response = windowReader.scanBlock(block, request.build());
+            keyCount.addAndGet(response.getNextOffset() - request.getOffset());
+            pages.add(response.getRows());
+            request.setOffset(response.getNextOffset());
+            hasRows = response.getRemainingRowCount() > 0;
+        }
+        return pages;
     }
 
     /** Returns ascending ranges that cover all keys, or none if the blocks overlap so much that most would be read for each. */

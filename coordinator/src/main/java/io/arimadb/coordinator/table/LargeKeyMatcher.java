@@ -28,11 +28,15 @@ final class LargeKeyMatcher implements AutoCloseable {
     private final RowSpool selectedRows;
 
     /** The selected rows that have the current hash, but other values than the stored row that has passed them. */
-    private final Map<List<@Nullable Object>, Deque<RowBatch>> skippedRowsByValues = new HashMap<>();
+    private final Map<List<@Nullable Object>, Deque<Selection>> skippedRowsByValues = new HashMap<>();
 
     private long currentHash;
     private @Nullable RowBatch selectedBatch;
+    private RowBatch selectedNewRows = new RowBatch(List.of(), 0);
     private int selectedIndex;
+
+    /** The new version of a selected row, which has no columns in a DELETE. */
+    private record Selection(RowBatch newRows, int rowIndex) {}
 
     /** A selected row has {@code key}, the old values, and for an UPDATE the new ones, as {@code rows} do. */
     LargeKeyMatcher(WriteContext context, TableEdit edit, long key, RowBatch rows) {
@@ -63,7 +67,7 @@ final class LargeKeyMatcher implements AutoCloseable {
                     rows -> storedRows.append(prependHashes(rows)));
             try (RowCursor selected = selectedRows.openSortedRows();
                     RowCursor stored = storedRows.openSortedRows()) {
-                selectedBatch = selected.readBatch();
+                readSelectedBatch(selected);
                 for (RowBatch rows = stored.readBatch(); rows != null; rows = stored.readBatch()) {
                     Blocking.checkInterrupted();
                     matchCount += editBatch(rows, selected);
@@ -86,14 +90,14 @@ final class LargeKeyMatcher implements AutoCloseable {
         RowBatch.Builder newRows = RowBatch.builder(schema.getColumnTypes());
         int matchCount = 0;
         for (int row = 0; row < stored.getRowCount(); row++) {
-            RowBatch match = takeMatch(stored.getLong(0, row), getValues(stored, row), selected);
+            Selection match = takeMatch(stored.getLong(0, row), getValues(stored, row), selected);
             if (match == null) {
                 keptRows.add(row);
                 continue;
             }
             matchCount++;
-            if (match.getColumnCount() > 1 + columnCount) {
-                newRows.appendRows(match.sliceColumns(1 + columnCount, match.getColumnCount()), 0, 1);
+            if (match.newRows.getColumnCount() > 0) {
+                newRows.appendRows(match.newRows, match.rowIndex, 1);
             }
             if (newRows.getByteSize() >= WriteContext.BATCH_BYTES) {
                 edit.addUncheckedRows(newRows.build());
@@ -107,32 +111,40 @@ final class LargeKeyMatcher implements AutoCloseable {
     }
 
     /** Equal rows are interchangeable, so each stored row takes one selection of its {@code values}, if one is left. */
-    private @Nullable RowBatch takeMatch(long hash, List<@Nullable Object> values, RowCursor selected) {
+    private @Nullable Selection takeMatch(long hash, List<@Nullable Object> values, RowCursor selected) {
         if (hash != currentHash) {
             skippedRowsByValues.clear();
             currentHash = hash;
         }
-        Deque<RowBatch> skippedRows = skippedRowsByValues.isEmpty() ? null : skippedRowsByValues.get(values);
+        Deque<Selection> skippedRows = skippedRowsByValues.isEmpty() ? null : skippedRowsByValues.get(values);
         if (skippedRows != null && !skippedRows.isEmpty()) {
             return skippedRows.remove();
         }
         while (selectedBatch != null && selectedBatch.getLong(0, selectedIndex) <= hash) {
-            RowBatch row = selectedBatch.selectRows(new int[] {selectedIndex++});
+            List<@Nullable Object> selectedValues =
+                    selectedBatch.getLong(0, selectedIndex) == hash ? getValues(selectedBatch, selectedIndex) : null;
+            Selection selection = new Selection(selectedNewRows, selectedIndex++);
             if (selectedIndex == selectedBatch.getRowCount()) {
-                selectedBatch = selected.readBatch();
-                selectedIndex = 0;
+                readSelectedBatch(selected);
             }
-            if (row.getLong(0, 0) == hash) {
-                List<@Nullable Object> selectedValues = getValues(row, 0);
-                if (selectedValues.equals(values)) {
-                    return row;
-                }
+            if (values.equals(selectedValues)) {
+                return selection;
+            }
+            if (selectedValues != null) {
                 skippedRowsByValues
                         .computeIfAbsent(selectedValues, _ -> new ArrayDeque<>())
-                        .add(row);
+                        .add(selection);
             }
         }
         return null;
+    }
+
+    private void readSelectedBatch(RowCursor selected) {
+        selectedBatch = selected.readBatch();
+        selectedIndex = 0;
+        if (selectedBatch != null) {
+            selectedNewRows = selectedBatch.sliceColumns(1 + schema.columns().size(), selectedBatch.getColumnCount());
+        }
     }
 
     /** {@code rows} start with the columns of the table. */

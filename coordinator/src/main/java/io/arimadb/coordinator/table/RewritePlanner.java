@@ -4,10 +4,10 @@ import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.block.BlockEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Divides the rows of some key ranges among rewrites. The sources of a rewrite have the same replicas, so that whatever the
@@ -44,11 +43,6 @@ record RewritePlanner(
 
     /** A block, and the indexes of the gaps in which it can have rows. */
     private record Source(BlockEntry block, List<KeyRange> indexRanges) {
-        IntStream streamIndexes() {
-            return indexRanges.stream()
-                    .flatMapToInt(indexes -> IntStream.rangeClosed((int) indexes.firstKey(), (int) indexes.lastKey()));
-        }
-
         double countGaps() {
             return indexRanges.stream().mapToDouble(KeyRange::countKeys).sum();
         }
@@ -84,21 +78,23 @@ record RewritePlanner(
     /** Removes as many leading {@code sources} as one rewrite can take, and at least one. */
     private Rewrite takeRewrite(Deque<Source> sources, List<Gap> gaps) {
         List<BlockEntry> blocks = new ArrayList<>();
-        BitSet gapIndexes = new BitSet();
+        KeyRangeSet gapIndexes = KeyRangeSet.EMPTY;
         long gapCount = 0;
         long gapRowCount = 0;
         long storedRowCount = 0;
         long byteCount = 0;
         while (!sources.isEmpty()) {
             BlockEntry block = sources.element().block;
-            int[] addedIndexes = sources.element()
-                    .streamIndexes()
-                    .filter(index -> !gapIndexes.get(index))
-                    .toArray();
-            gapCount += addedIndexes.length;
-            gapRowCount += IntStream.of(addedIndexes)
-                    .mapToLong(index -> gaps.get(index).rowCount)
-                    .sum();
+            List<KeyRange> indexRanges = new ArrayList<>(gapIndexes.ranges());
+            for (KeyRange indexes : sources.element().indexRanges) {
+                for (KeyRange addedIndexes : gapIndexes.subtractFrom(indexes)) {
+                    indexRanges.add(addedIndexes);
+                    for (Gap gap : selectGaps(gaps, addedIndexes)) {
+                        gapCount++;
+                        gapRowCount += gap.rowCount;
+                    }
+                }
+            }
             storedRowCount += block.rowCount();
             byteCount += block.byteCount();
             if (!blocks.isEmpty()
@@ -108,12 +104,19 @@ record RewritePlanner(
                 break;
             }
             blocks.add(sources.remove().block);
-            IntStream.of(addedIndexes).forEach(gapIndexes::set);
+            gapIndexes = new KeyRangeSet(indexRanges);
         }
         blocks.sort(Comparator.comparing(BlockEntry::commitOrder));
         return new Rewrite(
                 blocks,
-                gapIndexes.stream().mapToObj(index -> gaps.get(index).keys).toList());
+                gapIndexes.ranges().stream()
+                        .flatMap(indexes -> selectGaps(gaps, indexes).stream())
+                        .map(Gap::keys)
+                        .toList());
+    }
+
+    private static List<Gap> selectGaps(List<Gap> gaps, KeyRange indexes) {
+        return gaps.subList((int) indexes.firstKey(), (int) indexes.lastKey() + 1);
     }
 
     /** Returns ascending, disjoint ranges of the indexes of the {@code gaps} that overlap the keys and the series of {@code block}. */

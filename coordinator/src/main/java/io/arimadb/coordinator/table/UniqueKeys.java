@@ -44,6 +44,8 @@ final class UniqueKeys {
     private final Map<Long, TableSnapshot> checkedTablesById = new HashMap<>();
 
     private final Map<Long, KeyRangeSet> upsertedKeysByTableId = new HashMap<>();
+    /** By table id, the committed version that the first upsert has read. */
+    private final Map<Long, Long> upsertVersionsByTableId = new HashMap<>();
 
     UniqueKeys(WriteContext context, WriteBuffers buffers, TransactionReader reader) {
         this.buffers = buffers;
@@ -65,6 +67,7 @@ final class UniqueKeys {
 
     /** Makes it a conflict if another transaction inserts one of {@code keys}, since an upsert can succeed if it is repeated. */
     void markUpsertedKeys(long tableId, KeyRangeSet keys) {
+        findCheckedTable(tableId).ifPresent(table -> upsertVersionsByTableId.putIfAbsent(tableId, table.version()));
         List<KeyRange> ranges = new ArrayList<>(keys.ranges());
         ranges.addAll(
                 upsertedKeysByTableId.getOrDefault(tableId, KeyRangeSet.EMPTY).ranges());
@@ -76,10 +79,26 @@ final class UniqueKeys {
         findRepeatedKey(keys).ifPresent(key -> {
             throw createViolation(table, key);
         });
-        findUsedKey(view.openReader(table.name(), KeyCounts.getSpan(keys)), keys)
-                .ifPresent(key -> {
-                    throw createViolation(table, key);
-                });
+        TableReader storedRows = view.openReader(table.name(), KeyCounts.getSpan(keys));
+        findUsedKey(storedRows, keys).ifPresent(key -> {
+            throw isInsertedAfterUpsert(view, storedRows.getTable(), key)
+                    ? TableStatements.createConflictError(table.name())
+                    : createViolation(table, key);
+        });
+    }
+
+    /** Returns whether another transaction has committed {@code key} since this one upserted it. The rows that ROLLBACK TO restores are checked again. */
+    private boolean isInsertedAfterUpsert(SnapshotView view, TableSnapshot table, long key) {
+        Long version = upsertVersionsByTableId.get(table.id());
+        long[] keys = {key};
+        return version != null
+                && isUpserted(table, key)
+                && findUsedKey(view.openReader(selectLaterBlocks(table, version), KeyCounts.getSpan(keys)), keys)
+                        .isPresent();
+    }
+
+    private boolean isUpserted(TableSnapshot table, long key) {
+        return upsertedKeysByTableId.getOrDefault(table.id(), KeyRangeSet.EMPTY).contains(key);
     }
 
     static OptionalLong findRepeatedKey(long[] sortedKeys) {
@@ -203,26 +222,30 @@ final class UniqueKeys {
     /** A compaction gives its blocks the version that it has read, so later rows are always in later blocks. */
     private void probeLaterBlocks(
             CatalogState preview, TableSnapshot checked, KeyRangeSet contendedKeys, long[] bufferedKeys) {
-        Optional<Long> transactionId = context.transaction().findId();
-        Predicate<BlockEntry> isOwn =
-                block -> transactionId.equals(Optional.of(block.id().transactionId()));
         try (SnapshotView view = reader.createView(preview)) {
             TableSnapshot table = view.openReader(checked.name(), contendedKeys).getTable();
-            TableSnapshot laterRows = selectBlocks(
-                    table, block -> !isOwn.test(block) && block.commitOrder().version() > checked.version());
+            TableSnapshot laterRows = selectLaterBlocks(table, checked.version());
             Consumer<long[]> probe = keys -> findUsedKey(view.openReader(laterRows, KeyCounts.getSpan(keys)), keys)
                     .ifPresent(key -> {
-                        throw upsertedKeysByTableId
-                                        .getOrDefault(table.id(), KeyRangeSet.EMPTY)
-                                        .contains(key)
+                        throw isUpserted(table, key)
                                 ? TableStatements.createConflictError(table.name())
                                 : createViolation(table, key);
                     });
-            context.readKeys(view.openReader(selectBlocks(table, isOwn), contendedKeys), List.of(), probe);
+            context.readKeys(view.openReader(selectBlocks(table, this::isOwnBlock), contendedKeys), List.of(), probe);
             if (bufferedKeys.length > 0) {
                 probe.accept(bufferedKeys);
             }
         }
+    }
+
+    private boolean isOwnBlock(BlockEntry block) {
+        return context.transaction().findId().equals(Optional.of(block.id().transactionId()));
+    }
+
+    /** Returns {@code table} with only the blocks that other transactions have added after {@code version}. */
+    private TableSnapshot selectLaterBlocks(TableSnapshot table, long version) {
+        return selectBlocks(
+                table, block -> !isOwnBlock(block) && block.commitOrder().version() > version);
     }
 
     private static TableSnapshot selectBlocks(TableSnapshot table, Predicate<BlockEntry> isSelected) {

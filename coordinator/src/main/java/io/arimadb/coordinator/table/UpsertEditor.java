@@ -34,7 +34,7 @@ public final class UpsertEditor extends SpooledEditor {
     /** The stored rows of one call of the action. They can be far wider than the proposed rows, which determine a batch. */
     private static final int MAX_EXISTING_BYTES = 2 * WriteContext.BATCH_BYTES;
 
-    /** The stored rows in a growing buffer, and the updated rows in another. */
+    /** The stored rows in a growing buffer, and the query's copy of them. */
     private static final int HEAP_BYTES_PER_EXISTING_BYTE = 4;
 
     private final TableSchema schema;
@@ -109,24 +109,38 @@ public final class UpsertEditor extends SpooledEditor {
      * @param mayShareKeys whether several new rows of one key are known to come from different stored rows
      */
     public long applyUpdate(boolean mayShareKeys) {
-        return target.applyEdit(Optional.empty(), edit -> {
-            edit.replaceKeys(target.getContext().openBlocks(target.getEncoder().table(), blocks), (keys, counts) -> {
-                int row = 0;
-                for (int index = 0; index < counts.keys().length; index++) {
-                    int firstRow = row;
-                    while (row < keys.length && keys[row] == counts.keys()[index]) {
-                        row++;
-                    }
-                    if (row - firstRow != counts.matchCounts()[index] || (row - firstRow > 1 && !mayShareKeys)) {
-                        throw new ArimadbException(
-                                ErrorCode.CARDINALITY_VIOLATION,
-                                "key %d has %d new rows and %d stored ones"
-                                        .formatted(keys[firstRow], row - firstRow, counts.matchCounts()[index]));
-                    }
-                }
-            });
+        long newRowCount = blocks.stream().mapToLong(WrittenBlock::getRowCount).sum();
+        var _ = target.applyEdit(Optional.empty(), edit -> {
+            WriteContext context = target.getContext();
+            new KeyWindows(context, context.openBlocks(target.getEncoder().table(), blocks))
+                    .mapKeys(
+                            keys -> KeyCounts.probeWholeRuns(schema.getKeyCodec(), keys, edit::probeKeys)
+                                    .orElseGet(() -> probeUpdatedKeys(edit, keys, mayShareKeys))
+                                    .findRuns(_ -> true),
+                            edit.getRewriter()::deleteRuns);
+            edit.countRemovedRows(newRowCount);
             edit.addNewBlocks(blocks);
         });
+        return newRowCount;
+    }
+
+    private static KeyCounts probeUpdatedKeys(TableEdit edit, long[] keys, boolean mayShareKeys) {
+        RowBatch keyRows = RowBatch.ofLongs(keys);
+        KeyCounts counts = edit.probeKeys(selectKeys(keyRows, findFirstRows(keyRows)));
+        int row = 0;
+        for (int index = 0; index < counts.keys().length; index++) {
+            int firstRow = row;
+            while (row < keys.length && keys[row] == counts.keys()[index]) {
+                row++;
+            }
+            if (row - firstRow != counts.matchCounts()[index] || (row - firstRow > 1 && !mayShareKeys)) {
+                throw new ArimadbException(
+                        ErrorCode.CARDINALITY_VIOLATION,
+                        "key %d has %d new rows and %d stored ones"
+                                .formatted(keys[firstRow], row - firstRow, counts.matchCounts()[index]));
+            }
+        }
+        return counts;
     }
 
     /** The blocks join the table as they are, unless a conflict keeps a part of a stored row. */
@@ -191,10 +205,11 @@ public final class UpsertEditor extends SpooledEditor {
         readExistingRows(edit, counts, action.getExistingColumnIndexes(), conflictingRows.length, existing -> {
             int startIndex = readCount.getAndAdd(existing.getRowCount());
             RowBatch proposed = rows.selectRows(Arrays.copyOfRange(conflictingRows, startIndex, readCount.get()));
-            ConflictAction.Updates updates = action.updateRows(existing, getTableColumns(proposed));
-            updates.rowIndexes().forEach(index -> updatedRows.set(conflictingRows[startIndex + index]));
-            edit.addNewRows(updates.rows(), proposed.getColumn(0).selectRows(Ints.toArray(updates.rowIndexes())));
-            edit.countRemovedRows(updates.rowIndexes().size());
+            action.updateRows(existing, getTableColumns(proposed), updates -> {
+                updates.rowIndexes().forEach(index -> updatedRows.set(conflictingRows[startIndex + index]));
+                edit.addNewRows(updates.rows(), proposed.getColumn(0).selectRows(Ints.toArray(updates.rowIndexes())));
+                edit.countRemovedRows(updates.rowIndexes().size());
+            });
         });
         checkState(
                 readCount.get() == conflictingRows.length, "%s keys have %s rows", conflictingRows.length, readCount);

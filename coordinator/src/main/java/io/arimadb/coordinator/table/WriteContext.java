@@ -40,6 +40,12 @@ record WriteContext(
     /** The rows of one key extend a batch up to this size. */
     private static final int MAX_BATCH_BYTES = BATCH_BYTES / 4 * 5;
 
+    /** A batch of mere keys grows to this size while memory is spare, since each batch may probe every block of the table. */
+    private static final int MAX_BATCH_KEY_COUNT = 1 << 23;
+
+    /** What a key of such a batch may add: a run of its own. */
+    private static final int HEAP_BYTES_PER_RUN = 64;
+
     /** Returns a reader of all rows of {@code blocks}, which have the schema of {@code table} and are in no statement yet. */
     TableReader openBlocks(TableSnapshot table, List<WrittenBlock> blocks) {
         Map<BlockId, WrittenBlock> blocksById =
@@ -99,7 +105,8 @@ record WriteContext(
      */
     void readBatches(RowCursor cursor, Consumer<RowBatch> consumer, UnaryOperator<RowBatch> reducer) {
         try (cursor;
-                var reservation = chargeBytes(0)) {
+                var reservation = chargeBytes(0);
+                var growth = chargeBytes(0)) {
             RowBatch rows = cursor.readBatch();
             if (rows == null) {
                 return;
@@ -107,8 +114,12 @@ record WriteContext(
             RowBatch.Builder batch = RowBatch.builder(rows.getColumnTypes());
             for (; rows != null; rows = cursor.readBatch()) {
                 Blocking.checkInterrupted();
-                int count = batch.getByteSize() < BATCH_BYTES ? rows.getRowCount() : countRowsOfLastKey(batch, rows);
-                if (count > 0 && batch.getByteSize() > MAX_BATCH_BYTES && repeatsLastKey(batch)) {
+                boolean isFull = batch.getByteSize() >= BATCH_BYTES
+                        && !(rows.getColumnCount() == 1
+                                && batch.getRowCount() < MAX_BATCH_KEY_COUNT
+                                && growth.tryResizeOptional((long) HEAP_BYTES_PER_RUN * batch.getRowCount()));
+                int count = isFull ? countRowsOfLastKey(batch, rows) : rows.getRowCount();
+                if (isFull && count > 0 && batch.getByteSize() > MAX_BATCH_BYTES && repeatsLastKey(batch)) {
                     RowBatch reduced = reducer.apply(batch.build());
                     batch.appendRows(reduced, 0, reduced.getRowCount());
                 }

@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -234,6 +236,62 @@ class RowEditorTest {
             assertThat(Arrays.mismatch(Longs.concat(batches.toArray(long[][]::new)), expectedKeys))
                     .isEqualTo(-1);
         }
+    }
+
+    /** The block has the keys from 0, and two of every three are probed. */
+    @Test
+    void keysThatExceedOneProbeAreCountedAcrossItsSlices() throws IOException {
+        long[] keys = LongStream.range(0, KeyCounts.MAX_PROBED_KEY_COUNT + 10)
+                .map(index -> index / 2 * 3 + index % 2)
+                .toArray();
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(
+                    cluster, 1, 1, LongStream.range(0, 1_000_000).toArray());
+
+            KeyCounts counts = probeKeys(cluster, keys);
+
+            assertThat(Arrays.stream(counts.matchCounts()).distinct()).containsExactly(1L);
+            assertThat(IntStream.range(1, keys.length)
+                            .filter(index -> counts.gapCounts()[index] != keys[index] - keys[index - 1] - 1))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void wholeRunsAreProvenByTheirFirstAndLastKeys() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(cluster, 2, 2, new long[] {0, 1, 2, 3, 4, 5});
+            long second = SCHEMA.getKeyCodec().encodeKey(1, 0);
+            List<long[]> probes = new ArrayList<>();
+            Function<long[], Optional<KeyCounts>> prover =
+                    keys -> KeyCounts.probeWholeRuns(SCHEMA.getKeyCodec(), keys, bounds -> {
+                        probes.add(bounds);
+                        return probeKeys(cluster, bounds);
+                    });
+
+            KeyCounts counts = prover.apply(new long[] {1, 2, 3, 4, second + 2, second + 3, second + 4})
+                    .orElseThrow();
+
+            assertThat(probes).containsExactly(new long[] {1, 4, second + 2, second + 4});
+            assertThat(Arrays.stream(counts.matchCounts()).sum()).isEqualTo(7);
+            assertThat(counts.findRuns(_ -> true))
+                    .containsExactly(
+                            new KeyCounts.Run(new KeyRange(1, 4), 0),
+                            new KeyCounts.Run(new KeyRange(second + 2, second + 4), 3));
+            assertThat(prover.apply(new long[] {1, 2, 4})).isEmpty();
+            assertThat(prover.apply(new long[] {1, 2, 2, 4})).isEmpty();
+        }
+    }
+
+    private static KeyCounts probeKeys(InProcessCluster cluster, long[] keys) {
+        List<KeyCounts> counts = new ArrayList<>();
+        TestTables.runTransaction(cluster, transaction -> {
+            try (SnapshotView view = (SnapshotView) transaction.openView()) {
+                counts.add(
+                        KeyCounts.probeKeys(view.openReader("t", KeyCounts.getSpan(keys)), keys, new SmallBlockKeys()));
+            }
+        });
+        return counts.getFirst();
     }
 
     private static void createTableOfWholeSeries(

@@ -11,6 +11,7 @@ import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A DO UPDATE without a condition whose assignments all have the form {@code name = excluded.name}. It needs no query, and
@@ -39,12 +40,13 @@ record ColumnCopy(List<Integer> keptColumnIndexes) implements ConflictAction {
     }
 
     @Override
-    public Updates updateRows(RowBatch existing, RowBatch proposed) {
+    public void updateRows(RowBatch existing, RowBatch proposed, Consumer<Updates> consumer) {
         RowBatch rows = proposed;
         for (int index = 0; index < keptColumnIndexes.size(); index++) {
             rows = rows.replaceColumn(keptColumnIndexes.get(index), existing.getColumn(index));
         }
-        return new Updates(ContiguousSet.closedOpen(0, rows.getRowCount()).asList(), rows);
+        consumer.accept(
+                new Updates(ContiguousSet.closedOpen(0, rows.getRowCount()).asList(), rows));
     }
 
     private static boolean isCopy(Statement.Assignment assignment) {

@@ -14,9 +14,10 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -73,24 +74,27 @@ final class ConflictQuery {
             }
 
             @Override
-            public Updates updateRows(RowBatch existing, RowBatch proposed) {
-                return callWithRows(existing, proposed, () -> readUpdates(parameters));
+            public void updateRows(RowBatch existing, RowBatch proposed, Consumer<Updates> consumer) {
+                var _ = callWithRows(existing, proposed, () -> readUpdates(parameters, consumer));
             }
         };
     }
 
-    private ConflictAction.Updates readUpdates(List<@Nullable Object> parameters) {
-        Set<Integer> rowIndexes = new LinkedHashSet<>();
-        RowBatch.Builder newRows = RowBatch.builder(getSchema().getColumnTypes());
+    /** Returns the indexes of the updated rows. */
+    private BitSet readUpdates(List<@Nullable Object> parameters, Consumer<ConflictAction.Updates> consumer) {
+        BitSet updatedRows = new BitSet();
         query.readRows(parameters, context, rows -> {
+            List<Integer> rowIndexes = new ArrayList<>();
             for (long rowIndex : rows.getColumn(0).copyLongs()) {
-                if (!rowIndexes.add((int) rowIndex)) {
+                if (updatedRows.get((int) rowIndex)) {
                     throw TokenCursor.createUnsupportedError("a set-returning function in DO UPDATE");
                 }
+                updatedRows.set((int) rowIndex);
+                rowIndexes.add((int) rowIndex);
             }
-            newRows.appendRows(rows.sliceColumns(1, rows.getColumnCount()), 0, rows.getRowCount());
+            consumer.accept(new ConflictAction.Updates(rowIndexes, rows.sliceColumns(1, rows.getColumnCount())));
         });
-        return new ConflictAction.Updates(List.copyOf(rowIndexes), newRows.build());
+        return updatedRows;
     }
 
     private <T> T callWithRows(RowBatch existing, RowBatch proposed, Supplier<T> call) {

@@ -16,8 +16,9 @@ import java.util.function.Supplier;
 /** Parses DELETE, and recognizes a condition that only compares columns with expressions, which may need no scan. */
 final class DeleteParser {
     private static final int MAX_NESTING_DEPTH = 100;
+    /** The other words can occur inside a CASE, so a bound that has one is left to the query engine. */
     private static final ImmutableSet<String> TERMINATOR_WORDS =
-            ImmutableSet.of("and", "or", "between", "in", "returning", "is", "isnull", "notnull", "not");
+            ImmutableSet.of("and", "or", "between", "in", "returning", "is", "isnull", "notnull", "not", "case");
 
     private final TokenCursor cursor;
     private final String qualifier;
@@ -30,6 +31,7 @@ final class DeleteParser {
 
     static Statement parseDelete(TokenCursor cursor) {
         cursor.expectWords("from");
+        cursor.acceptWords("only");
         String tableName = cursor.readTableName();
         String alias = UpdateParser.readAlias(cursor, tableName, "using", "where", "returning");
         String otherTables = UpdateParser.readOtherTables(cursor, "using");

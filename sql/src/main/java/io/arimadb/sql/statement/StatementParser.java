@@ -240,7 +240,16 @@ public final class StatementParser {
 
     private static Statement parseTruncate(TokenCursor cursor) {
         cursor.acceptWords("table");
-        return new Statement.Truncate(readTableNames(cursor));
+        List<String> tableNames = cursor.readList(() -> {
+            cursor.acceptWords("only");
+            return cursor.readTableName();
+        });
+        // No table inherits from another or has a sequence, so neither ONLY nor this clause has an effect.
+        if (cursor.acceptAnyWord("continue", "restart")) {
+            cursor.expectWords("identity");
+        }
+        cursor.acceptAnyWord("cascade", "restrict");
+        return new Statement.Truncate(tableNames.stream().distinct().toList());
     }
 
     /** A view finds its tables by name at each use and depends on none, so CASCADE and RESTRICT are the same. */

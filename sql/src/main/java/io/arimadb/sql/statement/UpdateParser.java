@@ -16,6 +16,7 @@ final class UpdateParser {
     private UpdateParser() {}
 
     static Statement parseUpdate(TokenCursor cursor) {
+        cursor.acceptWords("only");
         String tableName = cursor.readTableName();
         String alias = readAlias(cursor, tableName, "set");
         List<Assignment> assignments = readAssignments(cursor);

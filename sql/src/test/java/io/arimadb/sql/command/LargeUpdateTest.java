@@ -18,8 +18,9 @@ class LargeUpdateTest extends SqlTestBase {
     @ParameterizedTest
     @ValueSource(strings = {", PRIMARY KEY (meter, ts)", ""})
     void workersWriteABlockForEachBlockThatTheyRead(String primaryKey) throws SQLException {
-        createTable(primaryKey);
+        // No compaction changes the blocks of an uncommitted table.
         execute("BEGIN");
+        createTable(primaryKey);
         long blockCount = countBlocks();
 
         assertThat(execute("UPDATE t SET n = n + 1 WHERE ts % 10 > 0")).isEqualTo(10_800);
@@ -82,6 +83,8 @@ class LargeUpdateTest extends SqlTestBase {
         for (int firstRow = 0; firstRow < 12_000; firstRow += 3000) {
             execute("INSERT INTO t SELECT i / 120, i %% 120, 1, repeat('n', 1000) || i FROM generate_series(%d, %d) i"
                     .formatted(firstRow, firstRow + 2999));
+            // A read ends the block of an open transaction.
+            execute("SELECT count(*) FROM t");
         }
     }
 

@@ -355,6 +355,20 @@ class PrimaryKeyTest extends SqlTestBase {
     }
 
     @Test
+    void keyThatWasUpsertedBeforeARollbackToASavepointConflicts() throws SQLException {
+        execute("CREATE TABLE t (ts bigint PRIMARY KEY, n int)");
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN; INSERT INTO t VALUES (1, 1) ON CONFLICT DO NOTHING; SAVEPOINT s; ROLLBACK TO s");
+            execute(other, "INSERT INTO t VALUES (1, 2)");
+            assertSqlError("40001", () -> execute("COMMIT"));
+        }
+
+        execute("BEGIN; INSERT INTO t VALUES (2, 1) ON CONFLICT DO NOTHING; SELECT * FROM t");
+        assertSqlError("23505", () -> execute("INSERT INTO t VALUES (2, 2)"));
+        execute("ROLLBACK");
+    }
+
+    @Test
     void doNothingTakesTheFirstOfVeryManyRowsOfOneKey() throws SQLException {
         execute("CREATE TABLE t (ts bigint PRIMARY KEY, n int, note text)");
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -256,7 +255,18 @@ class WriteStatementTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the parser lacks CONTINUE IDENTITY", withExceptions = SQLException.class)
+    void acceptsOnlyAndACaseExpressionInABound() throws SQLException {
+        execute("CREATE TABLE t AS SELECT i::bigint AS ts FROM generate_series(7, 9) i");
+
+        assertThat(execute("DELETE FROM ONLY t WHERE ts = CASE WHEN true AND ts < 9 THEN 8 END"))
+                .isOne();
+        assertThat(execute("UPDATE ONLY t SET ts = ts + 1")).isEqualTo(2);
+        assertThat(queryRows("SELECT ts FROM t ORDER BY 1")).containsExactly("8", "10");
+        execute("TRUNCATE ONLY t RESTART IDENTITY");
+        assertThat(queryRows("TABLE t")).isEmpty();
+    }
+
+    @Test
     void acceptsTheTruncateOfPostgresFdw() throws SQLException {
         execute("CREATE TABLE t AS SELECT 1::bigint AS ts");
 

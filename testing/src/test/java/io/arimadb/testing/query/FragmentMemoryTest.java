@@ -124,6 +124,20 @@ class FragmentMemoryTest {
                                         .repeat(3) + "''")));
     }
 
+    /** The narrow proposed rows are one batch, whose updated rows exceed the coordinator's heap. */
+    @Test
+    void upsertsValuesThatAreFarWiderThanTheProposedOnes() throws SQLException {
+        String insert = "INSERT INTO notes SELECT i, 'a' FROM generate_series(1, 30000) i";
+        try (Connection connection = cluster.connect();
+                var statement = connection.createStatement()) {
+            statement.execute("CREATE TEMP TABLE notes (ts bigint PRIMARY KEY, note text); " + insert);
+
+            assertThat(statement.executeUpdate(
+                            insert + " ON CONFLICT (ts) DO UPDATE SET note = repeat(notes.note, 10000)"))
+                    .isEqualTo(30_000);
+        }
+    }
+
     private static String createSum(int termCount, IntFunction<String> termFactory) {
         return IntStream.range(0, termCount)
                 .mapToObj(termFactory)

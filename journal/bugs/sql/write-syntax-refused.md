@@ -1,0 +1,13 @@
+# Valid forms of TRUNCATE, UPDATE and DELETE were syntax errors
+
+**Found by** models that tested 0.6.0.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| TRUNCATE through postgres_fdw failed | The parser lacked `CONTINUE IDENTITY` and `RESTART IDENTITY` | Both are accepted. No table has a sequence |
+| `DELETE FROM ONLY t` and `UPDATE ONLY t` looked for a table named `only` | The same | `ONLY` is accepted, also by TRUNCATE |
+| `DELETE ... WHERE ts = CASE WHEN true AND ts < 9 THEN 8 END` failed with `42601` | `DeleteParser` split the condition inside the CASE | A condition with a CASE goes to the query engine |
+
+**Tests.** `WriteStatementTest.acceptsTheTruncateOfPostgresFdw` and `acceptsOnlyAndACaseExpressionInABound`.
+
+**Cost.** A DELETE whose time bound is a CASE outside parentheses reads the rows that it deletes.
