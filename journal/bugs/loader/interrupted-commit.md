@@ -2,7 +2,7 @@
 
 Found by a model that tested 0.6.0. Case: `loader_interrupted_commit_is_silent`. The rows were stored, the exit status was 130, and a repetition stored them twice.
 
-Cause: only a failed connection was reported as an unknown outcome. Fix: `LoadCommand` prints the same text from a shutdown hook while its COMMIT runs.
-`restore` and `fit --output-table` were not examined.
+Cause: only a failed connection was reported as an unknown outcome. Fix: `InterruptionReport` prints the same text from a shutdown hook while the COMMIT of `load`
+runs, and during `restore` and `fit --output-table`, which commit within their statements.
 
-Test: `CommandOutcomeTest.signalDuringCommitReportsUnknownOutcome`. Cost: none.
+Test: `CommandOutcomeTest.signalDuringCommitReportsUnknownOutcome` and `signalDuringRestoreReportsUnknownOutcome`. Cost: none.

@@ -1,6 +1,5 @@
 package io.arimadb.cli.backup;
 
-import com.google.common.collect.Lists;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.PartialFile;
@@ -16,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +52,12 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         PartialFile partialFile = PartialFile.create(file);
-        String statement = createStatement();
+        String baseClause = formatBaseClause();
         try (Client client = connection.connect();
                 OutputStream output = ProgressBar.wrap(
                         new BufferedOutputStream(Files.newOutputStream(partialFile.path()), BUFFER_BYTES),
                         ProgressBars.createBuilder("Backing up", -1).setUnit(" KiB", 1024))) {
-            client.getCopyManager().copyOut(statement, output);
+            client.getCopyManager().copyOut("BACKUP" + formatTableClause(client) + " TO STDOUT" + baseClause, output);
         }
         BackupFile backup = BackupFile.verifyFile(partialFile.path());
         partialFile.moveToTarget();
@@ -65,15 +65,19 @@ public final class BackupCommand implements Callable<Integer> {
         return backup.reportFailures() ? 1 : 0;
     }
 
-    private String createStatement() throws IOException {
-        String tables = tableNames.isEmpty()
-                ? ""
-                : " TABLE " + String.join(", ", Lists.transform(tableNames, SqlQuoting::quoteIdentifier));
-        String base = baseFile == null
+    private String formatTableClause(Client client) throws SQLException {
+        StringJoiner clause = new StringJoiner(", ", " TABLE ", "").setEmptyValue("");
+        for (String name : tableNames) {
+            clause.add(SqlQuoting.quoteIdentifier(client.resolveTableName(name)));
+        }
+        return clause.toString();
+    }
+
+    private String formatBaseClause() throws IOException {
+        return baseFile == null
                 ? ""
                 : " SINCE '%s'"
                         .formatted(Base64.getEncoder()
                                 .encodeToString(BackupOutline.readBase(baseFile).toByteArray()));
-        return "BACKUP" + tables + " TO STDOUT" + base;
     }
 }

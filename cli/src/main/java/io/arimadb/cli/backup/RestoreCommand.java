@@ -2,6 +2,7 @@ package io.arimadb.cli.backup;
 
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.InterruptionReport;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.UsageException;
 import io.arimadb.rpc.proto.BackupRecord;
@@ -58,13 +59,15 @@ public final class RestoreCommand implements Callable<Integer> {
         });
         if (isCheckOnly) {
             BackupFile latest = BackupChain.verifyFiles(files).getLatest();
+            resolveTableNames(latest);
             System.out.println("%s is intact and holds %s.".formatted(latest.path(), latest.describeContent()));
             return latest.reportFailures() ? 1 : 0;
         }
         try (Client client = connection.connect()) {
             BackupChain chain = BackupChain.verifyFiles(files);
             BackupFile latest = chain.getLatest();
-            tableNames.forEach(latest::checkTable);
+            resolveTableNames(latest);
+            outputTable = outputTable == null ? null : client.resolveTableName(outputTable);
             List<String> existingUserNames =
                     client.executeQuery("SELECT usename FROM pg_user").getColumn("usename", String.class);
             boolean hasOnlyTables = !tableNames.isEmpty() || latest.header().getHasOnlyTables();
@@ -80,20 +83,27 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
+    /** Removes the schema from public.NAME, unless a table of {@code backup} has that whole name. Throws unless it has each table. */
+    private void resolveTableNames(BackupFile backup) {
+        tableNames.replaceAll(name -> backup.tableNames().contains(name) ? name : Client.removeSchema(name));
+        tableNames.forEach(backup::checkTable);
+    }
+
     private BackupRecord.Trailer sendBackup(Client client, BackupChain chain, boolean hasOnlyTables)
             throws IOException, SQLException {
         if (hasOnlyTables) {
             for (String name : chain.getLatest().tableNames()) {
                 Optional<String> outputName = chooseName(name);
-                if (outputName.isPresent()
-                        && client.findSchema(outputName.get()).isPresent()) {
+                if (outputName.isPresent() && client.hasTable(outputName.get())) {
                     throw new InvalidInputException(
                             "table \"%s\" already exists; restore it under another name with --table and --output-table",
                             outputName.get());
                 }
             }
         }
-        try {
+        String outcome =
+                "the backup was restored. It is restored completely or not at all, so look for its tables in arimadb_tables";
+        try (var _ = InterruptionReport.open("RESTORE", outcome)) {
             PGCopyOutputStream output = new PGCopyOutputStream(
                     client.getCopyManager().copyIn(hasOnlyTables ? "RESTORE TABLES FROM STDIN" : "RESTORE FROM STDIN"));
             BackupRecord.Trailer trailer = chain.writeMerged(
@@ -106,9 +116,7 @@ public final class RestoreCommand implements Callable<Integer> {
             output.endCopy();
             return trailer;
         } catch (SQLException e) {
-            throw Client.describeOutcome(
-                    e,
-                    "the backup was restored. It is restored completely or not at all, so look for its tables in arimadb_tables");
+            throw Client.describeOutcome(e, outcome);
         }
     }
 

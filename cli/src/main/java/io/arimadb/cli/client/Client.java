@@ -63,7 +63,11 @@ public record Client(Connection connection) implements AutoCloseable {
 
     /** Removes the schema from public.NAME, unless a table has that whole name. */
     public String resolveTableName(String name) throws SQLException {
-        return name.startsWith(SCHEMA_PREFIX) && !hasTable(name) ? name.substring(SCHEMA_PREFIX.length()) : name;
+        return name.startsWith(SCHEMA_PREFIX) && !hasTable(name) ? removeSchema(name) : name;
+    }
+
+    public static String removeSchema(String name) {
+        return name.startsWith(SCHEMA_PREFIX) ? name.substring(SCHEMA_PREFIX.length()) : name;
     }
 
     /** Returns {@code failure} of a committing statement, or if it may have committed, one that says: it is unknown whether {@code outcome}. */

@@ -57,8 +57,12 @@ final class ParquetWriter implements DuckDBTableFunction<Object, Object, Object>
                     .withFunction(this)
                     .register(duckDb);
             statement.execute(
-                    "COPY (SELECT %s FROM read_copy() AS copied) TO %s (FORMAT parquet, USE_TMP_FILE false, PRESERVE_ORDER %s)"
-                            .formatted(conversions, quoteString(path.toString()), keepsOrder));
+                    "COPY (SELECT %s FROM read_copy() AS copied) TO %s (FORMAT parquet, USE_TMP_FILE false, PRESERVE_ORDER %s, KV_METADATA {'%s': ''})"
+                            .formatted(
+                                    conversions,
+                                    quoteString(path.toString()),
+                                    keepsOrder,
+                                    EmbeddedDuckDb.EXPORT_METADATA_KEY));
         } catch (SQLException e) {
             throw requireNonNullElse(copyFailure, e);
         }

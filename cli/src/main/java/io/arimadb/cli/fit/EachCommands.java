@@ -1,6 +1,7 @@
 package io.arimadb.cli.fit;
 
 import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.InterruptionReport;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.common.Blocking;
 import io.arimadb.expression.token.SqlQuoting;
@@ -20,7 +21,9 @@ final class EachCommands {
     /** Runs {@code arima_fit_each}, prints its notices as they arrive, and returns its row. The server cancels it if this process ends. */
     static ResultTable fitEachSeries(Client client, String sqlArguments, String outputTable, boolean resume)
             throws SQLException {
-        try (Statement statement = client.connection().createStatement()) {
+        String outcome = (resume ? "table \"%s\" is complete" : "table \"%s\" was created").formatted(outputTable);
+        try (Statement statement = client.connection().createStatement();
+                var _ = InterruptionReport.open("arima_fit_each", outcome)) {
             FutureTask<ResultTable> call = new FutureTask<>(() -> ResultTable.read(
                     statement.executeQuery("SELECT * FROM arima_fit_each(%s, output_table => %s, resume => %s)"
                             .formatted(sqlArguments, SqlQuoting.quoteString(outputTable), resume))));
@@ -36,9 +39,7 @@ final class EachCommands {
                 }
             }
             if (call.state() == Future.State.FAILED && call.exceptionNow() instanceof SQLException failure) {
-                throw Client.describeOutcome(
-                        failure,
-                        (resume ? "table \"%s\" is complete" : "table \"%s\" was created").formatted(outputTable));
+                throw Client.describeOutcome(failure, outcome);
             }
             return Blocking.await(call);
         }

@@ -195,7 +195,10 @@ final class CandidateTimeCheck {
                         ? new Candidate(
                                 formatOption(
                                         "--date-columns",
-                                        String.join(",", getName(dateColumn), name, getName(minuteColumn))),
+                                        getName(dateColumn) + ","
+                                                + String.join(
+                                                        ",",
+                                                        RowLayout.findClockColumns(firstFile.columnNames(), name))),
                                 List.of(name, getName(minuteColumn)),
                                 new TimeComparison.OfPeriods(name, getName(minuteColumn)))
                         : new Candidate(

@@ -42,6 +42,11 @@ final class CellAdvice {
         return advice.isEmpty() ? "" : "; " + String.join("; ", advice);
     }
 
+    static String describeErrorValue(String cell) {
+        return "the cell holds an error of the spreadsheet; if this marks a missing value, pass "
+                + formatOption("--null", cell);
+    }
+
     /** Excludes ="0012", with which a CSV file marks text. */
     static boolean isFormula(String cell) {
         return cell.matches("=[^\"=].*");

@@ -65,6 +65,7 @@ final class CellConverter {
         String cell = field.source() == ColumnMapping.ABSENT ? "" : getCell(row, field);
         if (field.source() != ColumnMapping.ABSENT) {
             checkCell(row, field, cell);
+            cell = isErrorText(row, field) ? "" : cell;
         }
         try {
             appendValue(cell, field, getSeparator(row, field), rowTime, column);
@@ -169,6 +170,9 @@ final class CellConverter {
         if (row.hasDefect(source, Row.Defect.MISSING_RESULT)) {
             throw file.createCellError(row, source, CellAdvice.MISSING_RESULT);
         }
+        if (isErrorText(row, field) && !file.options().nullMarkers.contains(cell)) {
+            throw file.createCellError(row, source, CellAdvice.describeErrorValue(cell));
+        }
         if (row.hasDefect(source, Row.Defect.INVALID_BYTES)) {
             throw file.createCellError(
                     row,
@@ -196,6 +200,11 @@ final class CellConverter {
                     source,
                     "the file stores the identifier as a floating-point number, which has lost its last digits; write the column as text");
         }
+    }
+
+    /** No other type than text would accept the name of an error. */
+    private static boolean isErrorText(Row row, Field field) {
+        return field.type() == ColumnType.TEXT && row.hasDefect(field.source(), Row.Defect.ERROR_VALUE);
     }
 
     private DecimalSeparator getSeparator(Row row, Field field) {

@@ -73,8 +73,8 @@ final class ColumnMapping {
                     "%s lacks the table's columns %s; its columns are %s. To rename them, list the new names with --columns",
                     path, absentNames, file.columnNames());
         } else {
-            noticeConsumer.accept(
-                    "%s: storing NULL in the columns %s, which the file does not have".formatted(path, absentNames));
+            noticeConsumer.accept("%s: storing NULL in the columns %s of new rows, since the file does not have them"
+                    .formatted(path, absentNames));
         }
     }
 }

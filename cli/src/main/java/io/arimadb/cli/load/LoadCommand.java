@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.InterruptionReport;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.UsageException;
 import io.arimadb.common.ErrorCode;
@@ -20,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -131,20 +131,10 @@ public final class LoadCommand implements Callable<Integer> {
     /** If the connection fails or a signal ends the process meanwhile, reports that the outcome is unknown. */
     private static void commitTransaction(Client client) throws SQLException {
         String outcome = "the rows were stored; to repeat the load without storing them twice, pass --replace";
-        AtomicBoolean isCommitting = new AtomicBoolean(true);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            if (isCommitting.get()) {
-                System.err.println(
-                        Client.describeOutcome(new SQLException("arimadb: interrupted during COMMIT"), outcome)
-                                .getMessage());
-            }
-        }));
-        try {
+        try (var _ = InterruptionReport.open("COMMIT", outcome)) {
             client.connection().commit();
         } catch (SQLException e) {
             throw Client.describeOutcome(e, outcome);
-        } finally {
-            isCommitting.set(false);
         }
     }
 

@@ -73,7 +73,8 @@ final class LoadOptions {
             names = "--date-columns",
             split = ",",
             paramLabel = "COLUMN",
-            description = "The parts of the time: YEAR,MONTH[,DAY[,HOUR[,MINUTE]]] or DATE,HOUR[,MINUTE].")
+            description =
+                    "The parts of the time: YEAR,MONTH[,DAY[,HOUR[,MINUTE[,SECOND]]]] or DATE,HOUR[,MINUTE[,SECOND]].")
     List<String> dateColumns = new ArrayList<>();
 
     @Option(
@@ -236,7 +237,7 @@ final class LoadOptions {
         }
         if (dateColumns.size() == 1 || dateColumns.size() > RowLayout.DATE_PART_NAMES.size()) {
             throw new InvalidInputException(
-                    "--date-columns takes YEAR,MONTH[,DAY[,HOUR[,MINUTE]]] or DATE,HOUR[,MINUTE], but is %s",
+                    "--date-columns takes YEAR,MONTH[,DAY[,HOUR[,MINUTE[,SECOND]]]] or DATE,HOUR[,MINUTE[,SECOND]], but is %s",
                     dateColumns);
         }
         if (!dateColumns.isEmpty() && timeColumn != null) {

@@ -54,6 +54,7 @@ final class RowEncoder {
         this.file = file;
         this.schema = schema;
         List<Integer> sources = ColumnMapping.mapColumns(file, schema);
+        DeclaredTypeCheck.checkColumns(file, sources);
         Map<Integer, SecondaryTimeParser.Occurrence> occurrences = new HashMap<>();
         file.options()
                 .occurrences

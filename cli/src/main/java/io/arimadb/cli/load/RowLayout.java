@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a file into rows to load: appends the partition columns, and applies --where, --date-columns and --unpivot. Thread-safe. */
 final class RowLayout {
-    static final List<String> DATE_PART_NAMES = List.of("year", "month", "day", "hour", "minute");
+    static final List<String> DATE_PART_NAMES = List.of("year", "month", "day", "hour", "minute", "second");
     static final String PERIOD_COLUMN = "period";
     private static final String VALUE_COLUMN = "value";
 
@@ -99,7 +99,7 @@ final class RowLayout {
     }
 
     /**
-     * Returns the columns named year, month, day, hour and minute, up to the first that is absent. Hours count only
+     * Returns the columns named year, month, day, hour, minute and second, up to the first that is absent. Hours count only
      * if one is 0, since the hours 1 to 24 are periods.
      */
     static List<String> findDateColumns(List<String> names, List<Row> sample) {
@@ -115,6 +115,17 @@ final class RowLayout {
             dateNames.add(names.get(column));
         }
         return dateNames.size() >= 2 ? dateNames : List.of();
+    }
+
+    /** Returns {@code hourName}, and then the columns named minute and second, up to the first that is absent. */
+    static List<String> findClockColumns(List<String> names, String hourName) {
+        return Stream.concat(
+                        Stream.of(hourName),
+                        Stream.of("minute", "second")
+                                .map(part -> ColumnNames.findIndex(names, part))
+                                .takeWhile(column -> column >= 0)
+                                .map(names::get))
+                .toList();
     }
 
     List<String> getFileColumnNames() {
@@ -163,6 +174,10 @@ final class RowLayout {
     /** Returns whether {@code column} of the converted rows comes from the name of a directory. */
     boolean isPartitionColumn(int column) {
         return findFileColumn(column) >= fileColumnNames.size();
+    }
+
+    boolean isFiltered(int fileColumn) {
+        return filters.containsKey(fileColumn);
     }
 
     /** Yields no row, one, or with --unpivot one for each period whose cell is not empty. */
@@ -223,6 +238,12 @@ final class RowLayout {
         if (row.hasDefect(column, Row.Defect.MISSING_RESULT) && !row.isNote()) {
             throw createFilterError(row, column, CellAdvice.MISSING_RESULT);
         }
+        if (!matches
+                && row.hasDefect(column, Row.Defect.ERROR_VALUE)
+                && !options.nullMarkers.contains(text)
+                && !row.isNote()) {
+            throw createFilterError(row, column, CellAdvice.describeErrorValue(text));
+        }
         if (!matches && options.textPadding == null && values.contains(text.trim())) {
             throw createFilterError(
                     row,
@@ -248,8 +269,12 @@ final class RowLayout {
         if (parts.size() <= hourIndex) {
             return date;
         }
-        String minute = parts.size() > hourIndex + 1 ? parts.get(hourIndex + 1) : "0";
-        return date + " " + parts.get(hourIndex) + (minute.length() == 1 ? ":0" : ":") + minute;
+        StringBuilder text = new StringBuilder(date + " " + parts.get(hourIndex));
+        for (String part : parts.size() > hourIndex + 1 ? parts.subList(hourIndex + 1, parts.size()) : List.of("0")) {
+            text.append(part.length() == 1 || part.indexOf('.') == 1 || part.indexOf(',') == 1 ? ":0" : ":")
+                    .append(part);
+        }
+        return text.toString();
     }
 
     private static String joinDate(String year, String month, String day) {

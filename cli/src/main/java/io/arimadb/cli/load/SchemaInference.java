@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.cli.load.TypeInference.isMajority;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Doubles;
 import io.arimadb.cli.client.ColumnNames;
@@ -112,6 +113,7 @@ final class SchemaInference {
                 TypeInference.reportNumbersInText(file, column);
             }
         }
+        checkNamesDiffer();
         boolean hasKey = seriesColumns.size() == 1
                 && seriesColumns.getFirst() != timeIndex
                 && columns.get(seriesColumns.getFirst()).type().isSeriesType();
@@ -126,6 +128,18 @@ final class SchemaInference {
         }
         TableSchema schema = new TableSchema(columns, timeIndex, key);
         return hasKey && schema.getTimeColumn().type().isInteger() ? fitTimeResolution(schema) : schema;
+    }
+
+    private void checkNamesDiffer() {
+        Map<String, String> namesByLowerCase = new HashMap<>();
+        for (String name : file.columnNames()) {
+            String otherName = namesByLowerCase.put(Ascii.toLowerCase(name), name);
+            if (otherName != null) {
+                throw new InvalidInputException(
+                        "%s has the columns \"%s\" and \"%s\", but no query can read a table whose column names differ only in case; rename them with --columns",
+                        file.input().getPath(), otherName, name);
+            }
+        }
     }
 
     /** Gives {@code schema} the coarsest resolution whose keys hold the first integer times, as that allows the most series. */
@@ -182,6 +196,9 @@ final class SchemaInference {
             return file.getForms(column).stream().allMatch(INTEGER.asMatchPredicate())
                     ? ColumnType.DATE
                     : ColumnType.TIMESTAMP;
+        }
+        if (file.input().isExport() && types.get(column).isInteger()) {
+            return types.get(column);
         }
         String name = file.columnNames().get(column);
         String integerOption = formatOption("--column-type", name + "=bigint");

@@ -87,13 +87,20 @@ record SourceFile(
             names = FileColumnNames.chooseNames(input, givenNames, List.of(tableNames, otherNames), noticeConsumer);
             partitionColumns = PartitionColumns.find(path, names);
         }
-        DeclaredTypeCheck.checkColumns(input, names, options);
+        if (givenNames.isEmpty()) {
+            input.checkHeaderNames();
+        }
         List<String> dateColumns = options.dateColumns;
         if (!options.isLookup
                 && dateColumns.isEmpty()
                 && options.timeColumn == null
                 && !hasTimeColumn(input, names, existingSchema)) {
             dateColumns = RowLayout.findDateColumns(names, input.getSample());
+            // A table that has a column for the seconds has stored its times without them.
+            if (dateColumns.size() == RowLayout.DATE_PART_NAMES.size()
+                    && ColumnNames.findIndex(tableNames, dateColumns.getLast()) >= 0) {
+                dateColumns = dateColumns.subList(0, dateColumns.size() - 1);
+            }
             if (!dateColumns.isEmpty()) {
                 noticeConsumer.accept(
                         "combining the columns %s into the time column; to choose others, pass --date-columns or --time-column"

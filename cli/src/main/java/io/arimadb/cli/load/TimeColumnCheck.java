@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Checks that the time column orders the rows, and otherwise names the options that make it do so. A time column that
@@ -62,7 +61,7 @@ final class TimeColumnCheck {
         check.checkPeriodColumns();
         Optional<RepeatedTimes> repeats = RepeatedTimes.find(sample);
         if (!check.file.isNewTable()) {
-            check.checkAppendedMidnights(sample);
+            check.checkAppendedMidnights(sample, encoder.getSeriesSources().size());
         }
         repeats.ifPresent(
                 times -> check.reportRepeats(times, !encoder.getSeriesSources().isEmpty()));
@@ -131,9 +130,9 @@ final class TimeColumnCheck {
         }
     }
 
-    /** Refuses to append only midnights to a timestamp column if another column than the reading may hold their times of day. */
-    private void checkAppendedMidnights(KeySample sample) {
-        if (!isDaily || timeType == ColumnType.DATE || names.size() <= 2 || isTimeColumnChosen()) {
+    /** Refuses to append only midnights to a timestamp column if another column than the reading and the series may hold their times of day. */
+    private void checkAppendedMidnights(KeySample sample, int seriesColumnCount) {
+        if (!isDaily || timeType == ColumnType.DATE || names.size() - seriesColumnCount <= 2 || isTimeColumnChosen()) {
             return;
         }
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
@@ -162,8 +161,8 @@ final class TimeColumnCheck {
             return;
         }
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
-        List<Integer> clockColumns = Stream.of(column, ColumnNames.findIndex(names, "minute"))
-                .filter(index -> index >= 0)
+        List<Integer> clockColumns = RowLayout.findClockColumns(names, names.get(column)).stream()
+                .map(names::indexOf)
                 .toList();
         // Some writers omit the time of day if all rows are at midnight, and others append midnight to a date.
         boolean showsMidnight =
@@ -247,7 +246,9 @@ final class TimeColumnCheck {
                 && minute >= 0
                 && repeats.getDistinctValues(hour).stream().anyMatch(value -> value.matches("0+"))) {
             return Optional.of(formatOption(
-                    "--date-columns", String.join(",", names.get(timeColumn), names.get(hour), names.get(minute))));
+                    "--date-columns",
+                    names.get(timeColumn) + ","
+                            + String.join(",", RowLayout.findClockColumns(names, names.get(hour)))));
         }
         return IntStream.range(0, names.size())
                 .filter(repeats::variesWithinTime)

@@ -62,6 +62,13 @@ class AmbiguousInputTest {
     }
 
     @Test
+    void refusesNewColumnsThatDifferOnlyInCase() throws Exception {
+        Path file = Files.writeString(directory.resolve("names.csv"), "ts,kW,KW\n1,2,3\n");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("\"kW\" and \"KW\"", "--columns");
+    }
+
+    @Test
     void refusesToDropZoneOfParquetInstant() throws Exception {
         Path file = writeParquet("SELECT TIMESTAMPTZ '2024-01-02 12:00:00+11' AS ts, 1 AS mw");
         TableSchema schema = createSchema("mw");

@@ -12,6 +12,7 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,20 @@ class AppendedTimeTest {
         loadIntoTable(schema, file, extractOptions(message, " pass "))
                 .assertIsSeries("2024-03-01T05:00", 1440, rowCount);
         loadIntoTable(schema, file, "--time-column=Date").assertIsSeries("2024-03-01T00:00", 1440, rowCount);
+    }
+
+    @Test
+    void seriesColumnIsNoTimeOfDay() throws Exception {
+        TableSchema schema = LoadedFile.loadWithSeriesColumns(
+                        null, List.of(0), writeFile("meter,ts,v\nA,2024-03-01 23:30,1\n"))
+                .schema();
+
+        assertThat(LoadedFile.loadWithSeriesColumns(
+                                schema,
+                                List.of(0),
+                                writeFile("meter,ts,v\nA,2024-03-02 00:00,2\nB,2024-03-02 00:00,3\n"))
+                        .rows())
+                .containsExactly("A|2024-03-02 00:00:00|2", "B|2024-03-02 00:00:00|3");
     }
 
     @Test

@@ -160,7 +160,7 @@ class FileDialectTest {
         }
         assertThat(loadIntoNewTable(file).rows()).isEqualTo(EXPECTED_ROWS);
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 10));
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("cannot read " + file);
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("cannot read " + file, "truncated");
     }
 
     @ParameterizedTest

@@ -19,6 +19,13 @@ class LookupFileTest {
     Path directory;
 
     @Test
+    void keepsRowThatEqualsTheHeader() throws Exception {
+        Path file = Files.writeString(directory.resolve("labels.csv"), "key,label\nkey,label\nkw,power\n");
+
+        assertThat(LoadedFile.loadIntoNewTable(file, "--lookup").rows()).containsExactly("key|label", "kw|power");
+    }
+
+    @Test
     void rowsWithoutValuesAreNeitherHeadersNorFooters() throws Exception {
         Path file = writeFile("meter,feeder\nM-1,north\nM-2,\nTotal,south\n");
         LoadedFile loaded = loadWithSeriesColumns(null, List.of(0), file, "--lookup");

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParquetTypesTest {
     private static final String ZONE_OPTION = "--time-zone=Europe/Berlin";
@@ -142,7 +141,6 @@ class ParquetTypesTest {
         assertThat(LoadedFile.loadWithAdvice(file).rows().getFirst()).endsWith("|12");
     }
 
-    @ExpectedToFail("the types of all columns are checked, including those that the table lacks")
     @Test
     void ignoresAmbiguousTypeOfExtraColumn() throws Exception {
         TableSchema schema = new TableSchema(List.of(new Column("day", ColumnType.DATE)), 0);

@@ -244,6 +244,23 @@ class TimeLayoutTest {
     }
 
     @Test
+    void secondsArePartOfTheTime() throws Exception {
+        Path parts = Files.writeString(
+                directory.resolve("parts.csv"),
+                "Year,Month,Day,Hour,Minute,Second,v\n2024,1,31,0,5,0,1\n2024,1,31,0,5,7.5,2\n2024,1,31,0,5,30,3\n");
+        Path dates = Files.writeString(
+                directory.resolve("dates.csv"),
+                "Date,Hour,Minute,Second,v\n2024-01-31,0,5,0,1\n2024-01-31,0,5,7.5,2\n2024-01-31,0,5,30,3\n");
+
+        assertThat(loadIntoNewTable(parts).rows())
+                .containsExactly("2024-01-31 00:05:00|1", "2024-01-31 00:05:07.5|2", "2024-01-31 00:05:30|3")
+                .isEqualTo(LoadedFile.loadWithAdvice(dates).rows());
+        LoadedFile withoutSeconds = loadIntoNewTable(parts, "--date-columns=Year,Month,Day,Hour,Minute");
+        assertThat(LoadedFile.loadIntoTable(withoutSeconds.schema(), parts).rows())
+                .isEqualTo(withoutSeconds.rows());
+    }
+
+    @Test
     void unpivotsFileWithoutHeader() throws Exception {
         Path file = writeFile(
                 IntStream.range(0, 23).mapToObj(hour -> "," + hour).collect(joining("", "2024-01-30", ",\n")));

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkbookTest {
     private static final LocalDateTime START = LocalDateTime.parse("2024-01-31T00:00");
@@ -320,7 +319,6 @@ class WorkbookTest {
         assertThat(loadIntoNewTable(file, "--serial-dates").rows()).containsExactly("2024-01-31|5");
     }
 
-    @ExpectedToFail("the source of the formula becomes the column name")
     @Test
     void refusesFormulaWithoutResultInHeader() throws Exception {
         Path file = writeWorkbook(workbook -> {
@@ -332,6 +330,61 @@ class WorkbookTest {
 
         assertThatThrownBy(() -> loadIntoNewTable(file, "--header-line=1"))
                 .hasMessageContaining("formula without its result");
+        assertThat(LoadedFile.loadFiles(
+                                null, List.of(), List.of(), List.of("ts", "v"), List.of(file), "--header-line=1")
+                        .rows())
+                .containsExactly("1|2.5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<f>VLOOKUP(A2,Z:Z,1,0)</f>"})
+    void errorIsNoText(String formulaXml) throws Exception {
+        Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2' t='e'>" + formulaXml + "<v>#N/A</v></c>");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--column-type=v=text")).hasMessageContaining("--null '#N/A'");
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--where=v=north")).hasMessageContaining("--null '#N/A'");
+        assertThat(loadIntoNewTable(file, "--column-type=v=text", "--null=#N/A").rows())
+                .containsExactly("1|NULL");
+    }
+
+    @Test
+    void lookupNeedsTheNameOfOneOfSeveralSheets() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet meters = workbook.newWorksheet("Meters");
+            writeRow(meters, 0, "meter", "feeder");
+            writeRow(meters, 1, "A", "north");
+            Worksheet prices = workbook.newWorksheet("Prices");
+            writeRow(prices, 0, "band", "price");
+            writeRow(prices, 1, "1", "2.5");
+        });
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--lookup")).hasMessageContaining("choose one with --sheet");
+        assertThat(loadIntoNewTable(file, "--lookup", "--sheet=Meters").rows()).containsExactly("A|north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"31", "57", "mmmm"})
+    void readsLocalizedAndMonthFormatsAsDates(String format) throws Exception {
+        Path file = writeCells("<c r='A2' s='1'><v>45322</v></c><c r='B2'><v>2.5</v></c>");
+        boolean isBuiltIn = Character.isDigit(format.charAt(0));
+        try (FileSystem archive = FileSystems.newFileSystem(file)) {
+            Files.writeString(
+                    archive.getPath("xl/styles.xml"),
+                    "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='%s'/></numFmts><cellXfs><xf numFmtId='0'/><xf numFmtId='%s'/></cellXfs></styleSheet>"
+                            .formatted(format, isBuiltIn ? format : "164"));
+        }
+
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("2024-01-31|2.5");
+    }
+
+    @Test
+    void readsWorkbookWithoutStyles() throws Exception {
+        Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2'><v>2.5</v></c>");
+        try (FileSystem archive = FileSystems.newFileSystem(file)) {
+            Files.delete(archive.getPath("xl/styles.xml"));
+        }
+
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("1|2.5");
     }
 
     private static void writeRow(Worksheet sheet, int row, String... cells) {

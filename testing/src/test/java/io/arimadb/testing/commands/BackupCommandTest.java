@@ -23,7 +23,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 
@@ -108,7 +107,6 @@ class BackupCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the command does not remove the schema", withExceptions = AssertionError.class)
     void backsUpATableByItsQualifiedName() throws Exception {
         ProcessCluster cluster = ProcessCluster.getShared();
         runSql(cluster, 0, "CREATE TABLE qualified_backup (ts bigint)");
@@ -117,6 +115,15 @@ class BackupCommandTest {
                     runCommand(cluster, "backup --table public.qualified_backup", directory.resolve("table.backup"));
 
             assertThat(result.exitCode()).as(result.stderr()).isZero();
+            assertThat(runCommand(cluster, "restore --check --table absent", directory.resolve("table.backup"))
+                            .stderr())
+                    .contains("has no table \"absent\"");
+            runCommand(
+                            cluster,
+                            "restore --table public.qualified_backup --output-table public.qualified_copy",
+                            directory.resolve("table.backup"))
+                    .checkSuccess();
+            runSql(cluster, 0, "DROP TABLE qualified_copy");
         } finally {
             runSql(cluster, 0, "DROP TABLE qualified_backup");
         }

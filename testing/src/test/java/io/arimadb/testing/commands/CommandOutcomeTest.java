@@ -112,27 +112,48 @@ class CommandOutcomeTest {
 
     @Test
     void signalDuringCommitReportsUnknownOutcome() throws Exception {
-        CompletableFuture<Process> loader = new CompletableFuture<>();
+        Path file = Files.writeString(directory.resolve("a.csv"), "ts,v\n1,2\n");
+
+        assertThat(interruptCommand("COMMIT\0", "load --table outcome_interrupted", file))
+                .contains("It is unknown whether the rows were stored", "--replace");
+    }
+
+    @Test
+    void signalDuringRestoreReportsUnknownOutcome() throws Exception {
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate("CREATE TABLE outcome_backed_up (ts bigint)");
+        }
+        Path file = directory.resolve("a.backup");
+        Arimadb.runCommand(cluster.getClientEnvironment(), "backup --table outcome_backed_up", file)
+                .checkSuccess();
+
+        assertThat(interruptCommand(
+                        "RESTORE TABLES", "restore --table outcome_backed_up --output-table outcome_restored", file))
+                .contains("It is unknown whether the backup was restored");
+    }
+
+    /** Sends SIGTERM to a command once it has sent {@code requestText}, and returns its standard error. */
+    private String interruptCommand(String requestText, String command, Path file) throws Exception {
+        CompletableFuture<Process> process = new CompletableFuture<>();
         Path stderrFile = directory.resolve("stderr.txt");
         try (StatementProxy proxy = new StatementProxy(
                 cluster.getSqlPort(0),
-                "COMMIT\0",
+                requestText,
                 () -> {
-                    loader.get().destroy();
-                    loader.get().waitFor();
+                    process.get().destroy();
+                    process.get().waitFor();
                 },
                 /* dropsReply= */ false)) {
-            ProcessBuilder builder = new ProcessBuilder(Arimadb.buildCommand(
-                            "load --table outcome_interrupted --host 127.0.0.1 --port " + proxy.getPort(),
-                            Files.writeString(directory.resolve("a.csv"), "ts,v\n1,2\n")))
+            ProcessBuilder builder = new ProcessBuilder(
+                            Arimadb.buildCommand(command + " --host 127.0.0.1 --port " + proxy.getPort(), file))
                     .redirectError(stderrFile.toFile());
             builder.environment().putAll(cluster.getClientEnvironment());
             builder.environment().put("PGPASSWORD", cluster.getPassword());
-            loader.complete(builder.start());
+            process.complete(builder.start());
 
-            assertThat(loader.get().waitFor()).isNotZero();
+            assertThat(process.get().waitFor()).isNotZero();
         }
-        assertThat(stderrFile).content().contains("It is unknown whether the rows were stored", "--replace");
+        return Files.readString(stderrFile);
     }
 
     private Programs.Result runCommand(String command) throws IOException {

@@ -124,6 +124,16 @@ class ExportCommandTest {
     }
 
     @Test
+    void integerTimesThatResembleDatesStayIntegers() throws Exception {
+        client.executeUpdate("CREATE TABLE exported_days AS SELECT 20240301::bigint AS ts, 2.5::float8 AS v");
+        Path file = directory.resolve("days.parquet");
+        runCommand("export --table exported_days", file).checkSuccess();
+
+        assertThat(runCommand("load --table exported_days_copy", file).checkSuccess())
+                .contains("\"ts\" bigint");
+    }
+
+    @Test
     void writesMadlibTables() throws Exception {
         client.executeQuery("SELECT * FROM arima_generate('exported_source', 200, ar => ARRAY[0.5])");
         client.executeQuery("SELECT madlib.arima_train('exported_source', 'exported_model', 'ts', 'value')");

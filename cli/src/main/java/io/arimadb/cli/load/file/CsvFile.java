@@ -7,6 +7,7 @@ import com.google.common.io.CountingInputStream;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -220,6 +221,8 @@ final class CsvFile implements InputFile {
                                 .limit(encoding.equals(UTF_8) ? 2 : 3)
                                 .map(name -> "--encoding " + name)
                                 .collect(joining(" or ")))
-                : new InvalidInputException("cannot read %s: %s", path, cause.getMessage());
+                : new InvalidInputException(
+                        "cannot read %s: %s",
+                        path, cause instanceof EOFException ? "the compressed data is truncated" : cause.getMessage());
     }
 }

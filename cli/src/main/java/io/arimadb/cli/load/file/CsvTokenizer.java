@@ -60,7 +60,7 @@ final class CsvTokenizer {
             tokenizer.trimCells(starts);
         }
         CsvCells cells = new CsvCells(bytes, starts, tokenizer.ends, columnCount, lineNumber, paddedCells);
-        return header.names().isEmpty() || !cells.hasText(0, header.names().getFirst())
+        return !header.mayRecur() || !cells.hasText(0, header.names().getFirst())
                 ? Optional.of(cells)
                 : Optional.empty();
     }

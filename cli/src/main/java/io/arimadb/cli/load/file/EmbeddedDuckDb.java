@@ -14,6 +14,9 @@ import org.duckdb.DuckDBConnection;
 
 /** The in-memory DuckDB that detects CSV delimiters, and writes Parquet. It takes a second to load, on first use. */
 public final class EmbeddedDuckDb {
+    /** Marks the Parquet files of {@code arimadb export}. */
+    public static final String EXPORT_METADATA_KEY = "io.arimadb.export";
+
     /** Processes the current row of a result. */
     interface RowHandler {
         void handleRow(ResultSet result) throws SQLException;

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param names empty if the table has no header
  * @param cellCount the number of cells in the row of names, including empty ones at its end
  * @param line that of the names, or 0
+ * @param mayRecur whether a later row that equals the names is no data
  */
-record Header(List<String> names, int cellCount, long line, long firstDataLine) {
+record Header(List<String> names, int cellCount, long line, long firstDataLine, boolean mayRecur) {
     /** Takes every row for data. */
-    static final Header NONE = new Header(List.of(), 0, 0, 0);
+    static final Header NONE = new Header(List.of(), 0, 0, 0, false);
 
     /** Applies {@code options} to the first {@code rows} that are not blank, and detects what they leave open. */
     static Header find(Path path, List<Row> rows, FileOptions options) {
@@ -28,13 +29,14 @@ record Header(List<String> names, int cellCount, long line, long firstDataLine) 
                 row.map(header -> header.cells().subList(0, header.getWidth())).orElse(List.of()),
                 row.map(header -> header.cells().size()).orElse(0),
                 line,
-                Math.max(options.dataLine, line + 1));
+                Math.max(options.dataLine, line + 1),
+                row.isPresent() && !options.isLookup);
     }
 
     /** A header recurs where files were concatenated. */
     boolean isDataRow(Row row) {
         return row.number() >= firstDataLine
-                && (names.isEmpty()
+                && (!mayRecur
                         || !row.getCell(0).equals(names.getFirst())
                         || !row.cells().equals(names));
     }

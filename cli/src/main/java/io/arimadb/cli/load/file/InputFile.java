@@ -53,6 +53,14 @@ public interface InputFile {
     /** Returns the column names, or an empty list if the file has no header. */
     List<String> getHeader();
 
+    /** Refuses a header whose text may not be its names. */
+    default void checkHeaderNames() {}
+
+    /** Returns whether {@code arimadb export} wrote the file. Its integers are then not dates. */
+    default boolean isExport() {
+        return false;
+    }
+
     /** Returns about the first {@link #SAMPLE_ROW_COUNT} data rows. */
     List<Row> getSample();
 

@@ -43,6 +43,7 @@ final class ParquetFile implements InputFile {
     private final List<String> header = new ArrayList<>();
     private final List<ParquetColumn> columns = new ArrayList<>();
     private List<Row> sample = new ArrayList<>();
+    private final boolean isExport;
     private final long byteCount;
     private final long[] groupRowCounts;
     private final long rowCount;
@@ -54,6 +55,7 @@ final class ParquetFile implements InputFile {
         List<ColumnVector> description =
                 readColumns("DESCRIBE FROM read_parquet(" + source + ")", List.of(ColumnType.TEXT, ColumnType.TEXT), 0);
         ParquetSchema schema = ParquetSchema.read(path, (sql, types) -> readColumns(sql, types, 0));
+        isExport = schema.isExport();
         for (int index = 0; index < description.getFirst().size(); index++) {
             header.add(schema.names().get(index));
             columns.add(
@@ -91,6 +93,11 @@ final class ParquetFile implements InputFile {
     @Override
     public List<Row> getSample() {
         return sample;
+    }
+
+    @Override
+    public boolean isExport() {
+        return isExport;
     }
 
     @Override

@@ -25,7 +25,8 @@ record ParquetSchema(
         Set<Integer> wideDecimalPositions,
         Set<Integer> legacyTimestampPositions,
         boolean isFromSpark,
-        boolean isFromArrow) {
+        boolean isFromArrow,
+        boolean isExport) {
     private static final String ELEMENTS_QUERY = """
             SELECT coalesce(num_children, 0)::BIGINT,
                 coalesce("precision" > 38, false)::BIGINT,
@@ -35,7 +36,7 @@ record ParquetSchema(
 
     private static final String WRITER_QUERY = """
             SELECT count(*) FILTER (key = 'org.apache.spark.sql.parquet.row.metadata'::BLOB), count(*) FILTER (key = 'ARROW:schema'::BLOB),
-                coalesce(any_value(value::VARCHAR) FILTER (key = 'ARROW:schema'::BLOB), '')
+                coalesce(any_value(value::VARCHAR) FILTER (key = 'ARROW:schema'::BLOB), ''), count(*) FILTER (key = '%s'::BLOB)
             FROM parquet_kv_metadata(%s)""";
 
     /** {@code queryRunner} returns the columns of a query, which have the given types. */
@@ -66,7 +67,8 @@ record ParquetSchema(
             }
         }
         List<ColumnVector> writerColumns = queryRunner.apply(
-                WRITER_QUERY.formatted(source), List.of(ColumnType.BIGINT, ColumnType.BIGINT, ColumnType.TEXT));
+                WRITER_QUERY.formatted(EmbeddedDuckDb.EXPORT_METADATA_KEY, source),
+                List.of(ColumnType.BIGINT, ColumnType.BIGINT, ColumnType.TEXT, ColumnType.BIGINT));
         Map<String, ArrowField> arrowFields;
         try {
             arrowFields = ArrowField.parseSchema(writerColumns.get(2).getText(0));
@@ -79,7 +81,8 @@ record ParquetSchema(
                 wideDecimalPositions,
                 legacyTimestampPositions,
                 writerColumns.get(0).getLongs()[0] > 0,
-                writerColumns.get(1).getLongs()[0] > 0);
+                writerColumns.get(1).getLongs()[0] > 0,
+                writerColumns.get(3).getLongs()[0] > 0);
     }
 
     ArrowField getArrowField(int position) {

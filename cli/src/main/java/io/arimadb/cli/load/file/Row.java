@@ -38,6 +38,8 @@ public record Row(
         MISSING_RESULT,
         /** The number 1 in the format of a time of day, which displays it as 0:00. The text is 24:00. */
         WHOLE_DAY,
+        /** An error of a worksheet, such as #N/A. */
+        ERROR_VALUE,
         /** Parquet bytes that are not UTF-8, or that include a zero. */
         INVALID_BYTES
     }

@@ -37,7 +37,7 @@ import org.dhatim.fastexcel.reader.CellAddress;
  * @param isCalculated false if the workbook's writer left the formulas to the application that opens it
  * @param sheets by the id of their relationship to the workbook
  */
-record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, SheetEntry> sheets) {
+record WorkbookArchive(Path readablePath, boolean isCalculated, boolean hasStyles, Map<String, SheetEntry> sheets) {
     /** {@code hasEmptyPlaceholders} if a formula has an empty result that is no string, which no calculation gives. */
     record SheetEntry(String name, boolean hasIsoDates, boolean hasEmptyPlaceholders, List<MergedRange> mergedRanges) {}
 
@@ -84,6 +84,7 @@ record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, Shee
             return new WorkbookArchive(
                     sheetsWithDates.isEmpty() ? path : copyWithTextDates(archive, sheetsWithDates),
                     Collections.disjoint(recalculationFlags, Set.of("1", "true")),
+                    archive.stream().anyMatch(entry -> entry.getName().matches("(?i).*styles[^/]*\\.xml")),
                     sheets);
         }
     }

@@ -3,6 +3,8 @@ package io.arimadb.cli.load.file;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dhatim.fastexcel.reader.Cell;
+import org.dhatim.fastexcel.reader.CellType;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of a worksheet to text. Only its number format distinguishes a date from a number. */
@@ -38,6 +41,15 @@ final class WorkbookCells {
 
     /** How a workbook writes a character that XML cannot hold, such as a carriage return. */
     private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
+
+    /** The reader does not tell a formula's error from its string. */
+    private static final Pattern ERROR_VALUE = Pattern.compile("#N/A|#[A-Z][A-Z/0_]+[!?]");
+
+    /** The built-in formats of dates and times whose codes depend on an East Asian or Thai locale, by ECMA-376. The reader has no code for them. */
+    private static final ImmutableRangeSet<Integer> LOCALIZED_TIME_FORMAT_IDS =
+            ImmutableRangeSet.unionOf(List.of(Range.closed(27, 36), Range.closed(50, 58), Range.closed(71, 81)));
+
+    private static final int THAI_DURATION_FORMAT_ID = 79;
 
     private static final String WHOLE_DAY = "24:00";
 
@@ -75,6 +87,11 @@ final class WorkbookCells {
                 texts.add(ESCAPE.matcher(cell.getText())
                         .replaceAll(escape ->
                                 Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16)))));
+                if (cell.getType() == CellType.ERROR
+                        || (cell.getFormula() != null
+                                && ERROR_VALUE.matcher(cell.getText()).matches())) {
+                    defects.put(index, Row.Defect.ERROR_VALUE);
+                }
             }
         }
         return Row.createTrimmed(number, texts, numericCells::get, defects);
@@ -86,6 +103,13 @@ final class WorkbookCells {
     }
 
     private static String getPlaceholders(Cell cell) {
+        Integer formatId = cell.getDataFormatString() == null ? cell.getDataFormatId() : null;
+        if (formatId != null && LOCALIZED_TIME_FORMAT_IDS.contains(formatId)) {
+            // One id can be a date in one locale and a time of day in another, so the value decides.
+            return formatId == THAI_DURATION_FORMAT_ID
+                    ? "[h]:mm:ss"
+                    : cell.getValue() instanceof BigDecimal days && days.doubleValue() < 2 ? "h:mm:ss" : "yyyy-mm-dd";
+        }
         return Ascii.toLowerCase(FORMAT_LITERAL
                 .matcher(Strings.nullToEmpty(cell.getDataFormatString()))
                 .replaceAll(""));
@@ -93,8 +117,9 @@ final class WorkbookCells {
 
     private static String formatNumber(Cell cell, BigDecimal number) {
         String format = getPlaceholders(cell);
-        boolean hasDate = CharMatcher.anyOf("yd").matchesAnyOf(format);
         boolean hasTime = CharMatcher.anyOf("hs").matchesAnyOf(format);
+        // Beside hours or seconds, an m can be minutes.
+        boolean hasDate = CharMatcher.anyOf(hasTime ? "yd" : "ymd").matchesAnyOf(format);
         if (format.contains("[")) {
             return formatDuration(number);
         }

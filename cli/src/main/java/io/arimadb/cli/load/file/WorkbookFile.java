@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One worksheet of an .xlsx workbook. Its cells are read as text, so that CSV's rules and messages apply to them. */
 final class WorkbookFile implements InputFile {
-    private static final ReadingOptions WITH_CELL_FORMATS = new ReadingOptions(true, false);
-
     private final Path path;
     private final FileOptions options;
     private final WorkbookArchive archive;
@@ -37,6 +35,7 @@ final class WorkbookFile implements InputFile {
     private final String sheetName;
     private final int firstColumn;
     private final Header header;
+    private final Optional<Row> headerRow;
     private List<Row> sample;
     private final RangeMap<Long, String> mergedRanges = TreeRangeMap.create();
     private final boolean isDate1904;
@@ -75,6 +74,7 @@ final class WorkbookFile implements InputFile {
                 .min()
                 .orElseThrow();
         header = Header.find(path, rows.stream().map(row -> alignRow(row, 0)).toList(), options);
+        headerRow = rows.stream().filter(row -> row.number() == header.line()).findFirst();
         Range<Integer> tableColumns = Range.closed(
                 firstColumn, rows.stream().mapToInt(Row::getWidth).max().orElseThrow() - 1);
         for (WorkbookArchive.MergedRange range : openWorkbook(workbook -> archive.getSheet(
@@ -109,6 +109,18 @@ final class WorkbookFile implements InputFile {
     @Override
     public void releaseSample() {
         sample = sample.stream().limit(1).toList();
+    }
+
+    @Override
+    public void checkHeaderNames() {
+        headerRow.ifPresent(row -> IntStream.range(0, row.getWidth())
+                .filter(column -> row.hasDefect(column, Row.Defect.MISSING_RESULT)
+                        || row.hasDefect(column, Row.Defect.ERROR_VALUE))
+                .forEach(column -> {
+                    throw new InvalidInputException(
+                            "%s: the column name \"%s\" is an error, or a formula without its result; recalculate and save the file in a spreadsheet program, or name the columns with --columns",
+                            describeLocation(row), row.getCell(column));
+                }));
     }
 
     /** Numeric cells are never ambiguous, and numbers in text cells can follow any locale. */
@@ -175,7 +187,7 @@ final class WorkbookFile implements InputFile {
                 index -> firstColumn + index);
     }
 
-    /** Beside a sheet with rows of several values, such as a time and a reading, the other sheets are notes. */
+    /** Beside a sheet with rows of several values, such as a time and a reading, the other sheets are notes. A lookup table needs no such values. */
     private String chooseSheet(ReadableWorkbook workbook, @Nullable String requestedName) throws IOException {
         List<String> names = new ArrayList<>();
         List<String> tableNames = new ArrayList<>();
@@ -189,6 +201,7 @@ final class WorkbookFile implements InputFile {
                     || sheet.getName().equals(requestedName)) {
                 names.add(sheet.getName());
                 if (requestedName == null
+                        && !options.isLookup
                         && hasRow(
                                 workbook,
                                 sheet.getName(),
@@ -241,7 +254,7 @@ final class WorkbookFile implements InputFile {
 
     private <T> T openWorkbook(WorkbookReader<T> reader) {
         try (ReadableWorkbook workbook =
-                new ReadableWorkbook(archive.readablePath().toFile(), WITH_CELL_FORMATS)) {
+                new ReadableWorkbook(archive.readablePath().toFile(), new ReadingOptions(archive.hasStyles(), false))) {
             return reader.readWorkbook(workbook);
         } catch (IOException | ExcelReaderException | IllegalStateException e) {
             throw createReadError(e);

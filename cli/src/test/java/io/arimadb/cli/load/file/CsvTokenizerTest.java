@@ -48,7 +48,7 @@ class CsvTokenizerTest {
                                 ? ","
                                 : List.of("\n", "\r\n", "").get(random.nextInt(cell == 0 ? 3 : 2)));
             }
-            Header header = new Header(List.of("name"), 1, 0, 10 + random.nextInt(4));
+            Header header = new Header(List.of("name"), 1, 0, 10 + random.nextInt(4), true);
             FilePart part = new CsvPart(
                     Path.of("data.csv"),
                     ',',
