@@ -167,6 +167,9 @@ final class SchemaInference {
     private int resolveTimeColumn() {
         String timeColumn = file.layout().getTimeColumn();
         int timeIndex = timeColumn != null ? file.getColumnIndex(timeColumn) : chooseTimeColumn();
+        if (timeColumn == null && file.layout().isPartitionColumn(timeIndex)) {
+            checkHasNoIntegerTime(timeIndex);
+        }
         if (timeColumn == null
                 && file.options().getSecondTimeColumn() == null
                 && types.get(timeIndex).isTemporal()) {
@@ -176,6 +179,25 @@ final class SchemaInference {
             types.set(timeIndex, inferTimeType(timeIndex));
         }
         return timeIndex;
+    }
+
+    /** An increasing integer beside the date of a partition can be a Unix time, or the id of a series. */
+    private void checkHasNoIntegerTime(int partitionColumn) {
+        findColumn(column -> !file.layout().isPartitionColumn(column) && isIncreasing(column))
+                .filter(_ -> file.options().getSecondTimeColumn() == null)
+                .ifPresent(column -> {
+                    throw file.createValueError(
+                            column,
+                            samples.get(column).getFirst(),
+                            "the time may be these integers or the name of the directory; pass %s or %s"
+                                    .formatted(
+                                            formatOption(
+                                                    "--time-column",
+                                                    file.columnNames().get(column)),
+                                            formatOption(
+                                                    "--time-column",
+                                                    file.columnNames().get(partitionColumn))));
+                });
     }
 
     private ColumnType inferTimeType(int column) {

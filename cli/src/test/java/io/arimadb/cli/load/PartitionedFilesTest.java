@@ -44,12 +44,20 @@ class PartitionedFilesTest {
 
     @Test
     void partitionCanBeTheTime() throws Exception {
-        LoadedFile file = loadIntoNewTable(writeFile("dt=2024-01-31", "meter,v\n1,2.5\n"));
+        LoadedFile file = loadIntoNewTable(writeFile("dt=2024-01-31", "meter,v\nA,2.5\n"));
 
         assertThat(file.schema().getTimeColumn()).isEqualTo(new Column("dt", ColumnType.DATE));
         assertThat(loadIntoNewTable(writeFile("year=2024/month=2", "day,v\n3,2.5\n"), "--date-columns=year,month,day")
                         .rows())
                 .containsExactly("2024-02-03|2.5");
+    }
+
+    @Test
+    void refusesIncreasingIntegersBesideTheDateOfAPartition() throws Exception {
+        Path file = writeFile("date=2024-01-31", "epoch,v\n1706659200,2.5\n1706661000,2.5\n");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file))
+                .hasMessageContaining("--time-column epoch or --time-column date");
     }
 
     @Test

@@ -244,6 +244,13 @@ class TimeLayoutTest {
     }
 
     @Test
+    void columnOfTheRepeatedHourCanBeLast() throws Exception {
+        Path file = Files.writeString(directory.resolve("last.csv"), "day,h1,h2,h3,h4,h2X\n2024-01-31,0,1,2,3,\n");
+
+        loadIntoNewTable(file, "--unpivot=h1..h2X", "--period-minutes=60").assertIsSeries("2024-01-31T00:00", 60, 4);
+    }
+
+    @Test
     void secondsArePartOfTheTime() throws Exception {
         Path parts = Files.writeString(
                 directory.resolve("parts.csv"),

@@ -1,9 +1,12 @@
 package io.arimadb.cli.load.text;
 
 import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -80,24 +83,24 @@ public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
                 return Optional.of(names.get(index));
             }
         }
-        Optional<PeriodLabel> first = PeriodLabel.find(names.getFirst());
-        Optional<PeriodLabel> last = PeriodLabel.find(names.getLast());
-        if (first.isEmpty() || last.isEmpty()) {
-            return Optional.empty();
+        Optional<String> unnumberedName =
+                names.stream().filter(name -> PeriodLabel.find(name).isEmpty()).findFirst();
+        if (unnumberedName.isPresent()) {
+            Optional<Integer> numberedCount = PeriodLabel.find(names.getFirst())
+                    .flatMap(
+                            first -> PeriodLabel.find(names.getLast()).map(last -> last.number() - first.number() + 1));
+            return unnumberedName.filter(
+                    _ -> numberedCount.filter(count -> count < names.size()).isPresent());
         }
-        int extraCount =
-                names.size() - (Math.abs(last.get().number() - first.get().number()) + 1);
+        Set<Integer> numbers = new HashSet<>();
+        List<String> repeatedNames = new ArrayList<>();
+        for (String name : names) {
+            if (!numbers.add(PeriodLabel.find(name).orElseThrow().number())) {
+                repeatedNames.add(name);
+            }
+        }
         // Only the periods of the hour that repeats in autumn can have two columns.
-        return extraCount <= 0
-                ? Optional.empty()
-                : names.stream()
-                        .filter(name -> PeriodLabel.find(name).isEmpty())
-                        .findFirst()
-                        .or(() -> IntStream.range(1, names.size())
-                                .filter(index -> extraCount > Math.ceilDiv(60, periodMinutes)
-                                        && !isSuccessor(names.get(index - 1), names.get(index)))
-                                .mapToObj(names::get)
-                                .findFirst());
+        return repeatedNames.stream().findFirst().filter(_ -> repeatedNames.size() > Math.ceilDiv(60, periodMinutes));
     }
 
     private static boolean isSuccessor(String previousName, String name) {
