@@ -11,6 +11,8 @@
 For whatever remains, such as a guard that only the coordinator can evaluate or [full disks](full-replicas-fail-query.md), `FragmentFallback` runs the query again without fragments. It does so after a limit
 of the workers, and after a data error if the query has a join, HAVING or a subquery.
 
+With or without fragments, `WHERE $1 <> 0 AND ts > 10 / $1` failed for 0, since a scan evaluates its constants first. `SelectBlock.guardConstant` now puts such a constant under the earlier terms that test only parameters.
+
 **Open.** The error stands once a row has been returned. An INSERT first removes its blocks from the transaction, since adding them only at the end would [hide them from repair](canceled-insert-commits-rows.md).
 
 **Tests.** `PushdownEquivalenceTest` and `FragmentMemoryTest`. Of the latter's two queries that a worker refuses, one now gives its result, and the other fails at the coordinator's limit.

@@ -262,6 +262,22 @@ class PushdownEquivalenceTest extends SqlTestBase {
                 .containsExactly("400000|400000");
     }
 
+    @ParameterizedTest
+    @CsvSource({"ts, 0, 0", "ts, 2, 995", "value, 0, 0", "value, 2, 995"})
+    void parameterGuardsTheConstantOfAScan(String column, int divisor, int expectedCount) throws SQLException {
+        execute("CREATE TABLE t AS SELECT i AS ts, i AS value FROM generate_series(1, 1000) i");
+
+        try (var statement =
+                connection.prepareStatement("SELECT count(*) FROM t WHERE ? <> 0 AND %s > 10 / ?".formatted(column))) {
+            statement.setInt(1, divisor);
+            statement.setInt(2, divisor);
+            try (var result = statement.executeQuery()) {
+                assertThat(result.next()).isTrue();
+                assertThat(result.getInt(1)).isEqualTo(expectedCount);
+            }
+        }
+    }
+
     @Test
     void unguardedErrorOfAJoinStands() throws SQLException {
         createDevices();

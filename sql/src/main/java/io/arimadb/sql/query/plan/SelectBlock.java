@@ -6,6 +6,7 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
 import io.arimadb.sql.query.translate.FromTranslator;
 import java.util.ArrayList;
@@ -126,8 +127,30 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
                 && expression.containsMatch(
                         node -> node.isQuery() || node.getFunctionName().startsWith("to_reg"));
         // A correlated subquery fails to compile on its own.
-        return Compiler.tryCompile(() -> compiler.compileConstant(expression, expectedType, commonTables))
+        return Compiler.tryCompile(
+                        () -> compiler.compileConstant(guardConstant(expression), expectedType, commonTables))
                 .filter(constant -> !mayBeOid || constant.type() != PgType.TEXT);
+    }
+
+    /** A scan evaluates its constants before the terms of WHERE that test only parameters. Unless those hold, no row matches, so NULL can replace a call that may fail. */
+    private Node guardConstant(Node expression) {
+        if (!expression.containsMatch(node -> node.hasClass("FUNCTION"))) {
+            return expression;
+        }
+        List<Node> failedGuards = new ArrayList<>();
+        for (Node term : FromPlanner.listConjuncts(select, "where_clause")) {
+            if (term.containsMatch(expression::equals)) {
+                return failedGuards.isEmpty()
+                        ? expression
+                        : Nodes.createCase(failedGuards, Nodes.createNull(), expression);
+            }
+            if (term.containsMatch(node -> node.hasClass("PARAMETER"))
+                    && !term.containsMatch(node -> node.hasClass("COLUMN_REF") || node.isQuery())
+                    && !BuiltInFunctions.dependsOnRow(term)) {
+                failedGuards.add(Nodes.createComparison("COMPARE_DISTINCT_FROM", term, Nodes.createBoolean(true)));
+            }
+        }
+        return expression;
     }
 
     static Stream<Node> getConjuncts(Node condition) {
