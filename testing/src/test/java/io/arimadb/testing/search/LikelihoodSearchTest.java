@@ -80,7 +80,12 @@ class LikelihoodSearchTest {
 
     /** The worker is killed after the first pass of the second search, which takes dozens. */
     @Test
-    void workerThatIsKilledDuringTheFitChangesNoBit() throws Exception {
+    void workerThatIsKilledDuringTheFitChangesNoBit() {
+        await().atMost(Duration.ofMinutes(5)).pollInSameThread().until(LikelihoodSearchTest::checkFitsAfterKill);
+    }
+
+    /** Returns whether the search was still running after the kill. */
+    private static boolean checkFitsAfterKill() throws Exception {
         String orders = "(2,1,1); (1,1,0)(0,1,1)[12]";
         try (var cluster = ProcessCluster.start(1, 3);
                 var session = new SearchSession(cluster.connect(), "readings");
@@ -97,11 +102,15 @@ class LikelihoodSearchTest {
                                     .size()
                             == 2);
             cluster.getWorkers().get(0).kill();
+            boolean wasRunning = !observer.executeQuery("SELECT fit_id FROM arima_fits WHERE status = 'running'")
+                    .rows()
+                    .isEmpty();
 
             assertThat(expected).allMatch(fit -> fit.error() == null);
             assertThat(search.get())
                     .extracting(SearchSession.Fit::estimates)
                     .isEqualTo(Lists.transform(expected, SearchSession.Fit::estimates));
+            return wasRunning;
         }
     }
 

@@ -55,10 +55,17 @@ class ManySeriesFaultTest {
     }
 
     @Test
-    void fitsEachSeriesWhileAWorkerAndTheLeaderFail() throws Exception {
+    void fitsEachSeriesWhileAWorkerAndTheLeaderFail() {
+        await().atMost(TIMEOUT).pollInSameThread().until(ManySeriesFaultTest::checkModelsAfterKills);
+    }
+
+    /** Returns whether the call was still running after the kills. */
+    private static boolean checkModelsAfterKills() throws Exception {
+        cluster.startStoppedNodes();
         int leaderId = Queries.waitForLeader(cluster);
         ProcessNode worker = cluster.getWorkers().getFirst();
-        FutureTask<List<String>> call = new FutureTask<>(() -> fitEachSeries((leaderId + 1) % 3, "after_kills"));
+        FutureTask<List<String>> call =
+                new FutureTask<>(() -> fitEachSeries((leaderId + 1) % 3, "after_kills" + System.nanoTime()));
         Thread.startVirtualThread(call);
         await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(10))
@@ -70,8 +77,10 @@ class ManySeriesFaultTest {
 
         worker.kill();
         cluster.getCoordinators().get(leaderId).kill();
+        boolean wasRunning = !call.isDone();
 
         assertThat(call.get()).isEqualTo(expectedModels);
+        return wasRunning;
     }
 
     @Test
