@@ -12,6 +12,9 @@ long series have separate queues; the ledger already keeps later series from del
 
 `SeriesMemoryTest.shortSeriesDoesNotOvertakeItsOwnersQueuedOne` asserted the wait that the promise forbids. Its replacement asserts its purpose, that short series cannot starve the long one, and the promise.
 
-**Cost.** A short series that outgrows a sixty-fourth of the budget while long ones fill the rest queues again, and repeats its unfinished fits. It used to queue at once.
+The fix's tester showed that this was incomplete: two orders with a period of 48 on 1.2e6 rows outgrew the side pool, and then waited for up to 25 s. So long series that are open together
+now leave an eighth of the budget to short ones, which is two of the longest summaries on a heap of 1 GiB. A series that is alone may still take as much as before.
 
-**Tests.** `SeriesMemoryTest.shortSeriesRunsWhileLongOnesOfManyOwnersQueue` and `shortSeriesOfItsOwnerNeitherWaitForAQueuedLongOneNorDelayIt`.
+**Cost.** Concurrent long series can hold 9/16 of the budget instead of 11/16. A short series that outgrows the side pool repeats its unfinished fits, and it still waits if short ones together need more than the eighth.
+
+**Tests.** `SeriesMemoryTest.shortSeriesThatOutgrewTheSidePoolRunsBesideLongOnesThatHaveGrown`, `SeriesMemoryTest.shortSeriesRunsWhileLongOnesOfManyOwnersQueue` and `shortSeriesOfItsOwnerNeitherWaitForAQueuedLongOneNorDelayIt`.

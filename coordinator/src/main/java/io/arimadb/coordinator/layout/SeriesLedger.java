@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * the largest step of any open series</em>. A step therefore waits only for running steps, caches and sessions. The ledger
  * never blocks; it grants or refuses (journal/bugs/memory/analysts-deadlock.md). Thread-safe.
  *
- * <p>A short series that would have to queue may instead run in the <em>side pool</em>, a thirty-second of the budget that the other series
+ * <p>Long series that are open together leave an eighth of the budget to short ones. A short series that would still have to queue may instead run in the <em>side pool</em>, a thirty-second of the budget that the other series
  * never hold and do not count. So it does not wait for long series, even for one that needs the whole budget, and does not delay them.
  */
 final class SeriesLedger {
@@ -73,6 +73,7 @@ final class SeriesLedger {
         final Reservation reservation;
 
         private final UserIdentity owner;
+        private final boolean isShort;
         private final long arrivalNumber;
         private final List<Statistic> statistics = new ArrayList<>();
         /** Its chunks' records and statistics, as if it shared none. */
@@ -84,7 +85,8 @@ final class SeriesLedger {
 
         private long stepBytes;
 
-        private Account(UserIdentity owner, Reservation reservation, long arrivalNumber) {
+        private Account(UserIdentity owner, boolean isShort, Reservation reservation, long arrivalNumber) {
+            this.isShort = isShort;
             this.arrivalNumber = arrivalNumber;
             this.owner = owner;
             this.reservation = reservation;
@@ -94,12 +96,10 @@ final class SeriesLedger {
     /** A series' position in the queue, until it is admitted or closed. */
     final class Admission implements AutoCloseable {
         private final Account account;
-        private final boolean isShort;
         private final boolean isRequeued;
 
-        private Admission(Account account, boolean isShort, boolean isRequeued) {
+        private Admission(Account account, boolean isRequeued) {
             this.account = account;
-            this.isShort = isShort;
             this.isRequeued = isRequeued;
         }
 
@@ -134,7 +134,7 @@ final class SeriesLedger {
         /** A new series' spare bytes are for its longest summary, which few searches need. Here it gets memory only as it grows. */
         private boolean tryEnterSidePool() {
             long waivedBytes = isRequeued ? 0 : account.spareBytes;
-            if (!isShort
+            if (!account.isShort
                     || account.stepBytes > getMaxStepBytes()
                     || !canGrowInSidePool(account, account.ownBytes - waivedBytes)) {
                 return false;
@@ -185,12 +185,12 @@ final class SeriesLedger {
 
     synchronized Admission queueAdmission(
             UserIdentity owner, long chunkBytes, Demand demand, boolean isShort, boolean isRequeued) {
-        Account account = new Account(owner, openReservation(owner), ++lastArrivalNumber);
+        Account account = new Account(owner, isShort, openReservation(owner), ++lastArrivalNumber);
         account.usedBytes = chunkBytes;
         account.spareBytes = demand.heldBytes - chunkBytes;
         account.ownBytes = demand.heldBytes;
         account.stepBytes = demand.stepBytes;
-        Admission admission = new Admission(account, isShort, isRequeued);
+        Admission admission = new Admission(account, isRequeued);
         queuedAdmissions.add(admission);
         return admission;
     }
@@ -315,7 +315,11 @@ final class SeriesLedger {
                 .toList();
         boolean isOwnersOnlySeries = ownerAccounts.stream().allMatch(account::equals);
         long ownerBytes = sumHeldBytes(ownerAccounts);
-        long availableBytes = getBytesBesideStep(largestStepBytes) - (totalBytes - ownerBytes);
+        long shortBytes = sumHeldBytes(
+                openAccounts.stream().filter(other -> other.isShort).toList());
+        long keptBytes =
+                account.isShort || addedBytes == 0 ? 0 : Math.max(0, budget.getCapacityBytes() / 8 - shortBytes);
+        long availableBytes = getBytesBesideStep(largestStepBytes) - (totalBytes - ownerBytes) - keptBytes;
         long shareBytes = isNew ? availableBytes / 2 : isOwnersOnlySeries ? availableBytes : availableBytes / 3 * 2;
         return ownerBytes + addedBytes <= (addedBytes == 0 ? availableBytes : shareBytes);
     }

@@ -82,6 +82,24 @@ class SeriesMemoryTest {
     }
 
     @Test
+    void shortSeriesThatOutgrewTheSidePoolRunsBesideLongOnesThatHaveGrown() {
+        List<SeriesMemory> longSeries = List.of(admitSeries("ann", LONG_ROW_COUNT), admitSeries("bob", LONG_ROW_COUNT));
+        for (SeriesMemory memory : longSeries) {
+            assertThatThrownBy(() -> IntStream.range(0, 180).forEach(_ -> memory.holdBytes(MIB)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+        }
+        assertThat(startAdmission("carl", LONG_ROW_COUNT)).isNotDone();
+        SeriesMemory requeued = createMemory("dora", _ -> {
+            throw new AssertionError("the short series was queued");
+        });
+
+        requeued.waitForAdmission(1_200_000, 2, new Demand(12 * MIB, 0));
+
+        assertThat(requeued.getStatistic(createVersion(1), new Key(12 * MIB), () -> 1))
+                .isEqualTo(1);
+    }
+
+    @Test
     void laterSeriesLeaveRoomForAQueuedOne() {
         SeriesMemory running = admitSeries("ann", LONG_ROW_COUNT);
         CompletableFuture<SeriesMemory> large = startAdmission("bob", 0, new Demand(110 * MIB, 0));
