@@ -1,5 +1,6 @@
 package io.arimadb.worker.fragment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -45,6 +46,9 @@ final class TableOutput implements TaskOutput {
     private final @Nullable SeriesKeys series;
     private final @Nullable SeriesLookup lookup;
 
+    /** Bounds the buffered texts in a block. Rows that share a string in memory each store it, once the sort has separated them. */
+    private long storedTextBytes;
+
     private record PendingBlock(EncodedBlock block, BlockTarget target, KeyRangeSet occupiedKeys, KeyBounds bounds) {}
 
     /**
@@ -89,24 +93,62 @@ final class TableOutput implements TaskOutput {
         VectorBatch indexed = lookup == null ? batch : lookup.replaceIds(batch);
         VectorBatch stored = series == null || indexed == null ? indexed : series.encodeKeys(indexed);
         if (stored != null) {
-            bufferRows(stored);
+            // The texts of a scan's batch can exceed a block.
+            int sliceRowCount = hasTexts(stored) ? VectorBatch.TARGET_ROW_COUNT : stored.getRowCount();
+            for (int start = 0; start < stored.getRowCount(); start += sliceRowCount) {
+                bufferRows(stored.sliceRows(start, Math.min(stored.getRowCount(), start + sliceRowCount)));
+            }
         } else {
             requireNonNull(series).findInvalidTime().ifPresent(result::setInvalidTime);
         }
     }
 
+    private boolean hasTexts(VectorBatch batch) {
+        return (series != null && series.getMaxIdBytes() > Long.BYTES)
+                || IntStream.range(0, batch.getColumnCount())
+                        .anyMatch(index -> batch.getColumn(index).isText());
+    }
+
     private void bufferRows(VectorBatch batch) {
         int fittingCount = Math.min(batch.getRowCount(), BlockEncoder.MAX_ROW_COUNT - rows.getRowCount());
-        rows.appendBatch(batch.sliceRows(0, fittingCount));
+        appendRows(batch.sliceRows(0, fittingCount));
         long idBytes = series == null ? 0 : (long) series.getMaxIdBytes() * rows.getRowCount();
-        if (rows.getRowCount() == BlockEncoder.MAX_ROW_COUNT || rows.getByteCount() + idBytes >= MAX_BUFFER_BYTES) {
+        long storedBytes = storedTextBytes + (long) Long.BYTES * batch.getColumnCount() * rows.getRowCount();
+        if (rows.getRowCount() == BlockEncoder.MAX_ROW_COUNT
+                || Math.max(rows.getByteCount(), storedBytes) + idBytes >= MAX_BUFFER_BYTES) {
             encodeBufferedRows();
         }
-        rows.appendBatch(batch.sliceRows(fittingCount, batch.getRowCount()));
+        appendRows(batch.sliceRows(fittingCount, batch.getRowCount()));
+    }
+
+    private void appendRows(VectorBatch batch) {
+        rows.appendBatch(batch);
+        for (int index = 0; index < batch.getColumnCount(); index++) {
+            if (batch.getColumn(index).isText()) {
+                storedTextBytes += sumTextBytes(batch.getColumn(index), batch.getRowCount());
+            }
+        }
+    }
+
+    private static long sumTextBytes(ValueVector column, int rowCount) {
+        long totalBytes = 0;
+        long lastIndex = -1;
+        int lastBytes = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (!column.isNull(row)) {
+                if (column.longs()[row] != lastIndex) {
+                    lastIndex = column.longs()[row];
+                    lastBytes = column.getText(row).getBytes(UTF_8).length;
+                }
+                totalBytes += lastBytes;
+            }
+        }
+        return totalBytes;
     }
 
     @Override
     public void encodeBufferedRows() {
+        storedTextBytes = 0;
         VectorBatch batch = rows.takeBatch();
         int targetIndex = result.getBlocksCount() + pendingBlocks.size();
         if (lookup != null && lookup.hasUnexpectedId()) {

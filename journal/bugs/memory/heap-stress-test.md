@@ -1,0 +1,13 @@
+# The check for heap outside the budget never met the statements that crashed
+
+Noticed by the models that tested 0.6.0: `HeapAuditor` ran only beside the overload benchmark and the fault runs, whose tables have few series.
+
+**Fix.** `HeapStressTest` runs it while 16 sessions draw 39 kinds of statements on four tables. Reading the code for it also showed memory that nothing reserved: the steps of stored forecasts,
+a series' rows that `flatMap` buffered, and the queue and the ids of `arima_fit_each`. They are now reserved, streamed or batched.
+
+**Tests.** `HeapStressTest`, `SeriesStreamTest.storedForecastsReserveTheStepsOfOneSeries`.
+
+**Result.** A run of 420 s with 100,000 series and heaps of 384 MiB had 1,611 statements, no exit and no violation. It found [one needless refusal](../storage/repeated-texts-exceed-block.md).
+207 statements failed with `53200`, most of them fills, anomalies and regressions, which reserve their largest size. It was not run on the code before these fixes.
+
+**Cost.** CI's run takes 15 s after its set-up, and covers a part of the statements at a size that no known crash needed. The test has no COPY, no DDL on shared tables, and no commit.
