@@ -13,3 +13,5 @@ So that the additional tombstones refuse no transaction, a commit that exceeds o
 **Tests.** `PrimaryKeyTest.updateOfManyAdjacentSeriesDoesNotConflictWithALaterReading` and `RowEditorTest.scatteredDeletionSpansNoFutureTimeOfTheNewestPartition`.
 
 **Cost.** A statement that changes whole partitions takes up to 262,144 tombstones instead of a few, and its old blocks are freed by the next compaction instead of its commit.
+
+`history_interleaving_checker` rejects a right behavior, also before this change: it does not expect a SELECT to fail with `40001` or `23505` after a conflicting commit. With those errors accepted, it passes.

@@ -15,8 +15,8 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TimeRange;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -76,15 +76,14 @@ final class TableEdit implements AutoCloseable {
     /**
      * Deletes the stored rows that have the keys of {@code newRows}, in favor of those, which count as the change.
      *
-     * @param checker gets batches of the new rows' ascending keys with the counts of the distinct ones, on any thread, and may refuse them
+     * @param prober counts the stored rows for a batch of the new rows' ascending keys, on any thread, or refuses it
      */
-    void replaceKeys(TableReader newRows, BiConsumer<long[], KeyCounts> checker) {
+    void replaceKeys(TableReader newRows, Function<long[], KeyCounts> prober) {
         record Replacement(List<KeyCounts.Run> runs, long rowCount) {}
         new KeyWindows(context, newRows)
                 .mapKeys(
                         keys -> {
-                            KeyCounts counts = probeKeys(removeRepeatedKeys(keys));
-                            checker.accept(keys, counts);
+                            KeyCounts counts = prober.apply(keys);
                             return new Replacement(
                                     counts.findRuns(_ -> true),
                                     Arrays.stream(counts.matchCounts()).sum());
@@ -265,7 +264,7 @@ final class TableEdit implements AutoCloseable {
         target.checkKeys();
     }
 
-    private static long[] removeRepeatedKeys(long[] sortedKeys) {
+    static long[] removeRepeatedKeys(long[] sortedKeys) {
         if (UniqueKeys.findRepeatedKey(sortedKeys).isEmpty()) {
             return sortedKeys;
         }

@@ -109,24 +109,17 @@ public final class UpsertEditor extends SpooledEditor {
      * @param mayShareKeys whether several new rows of one key are known to come from different stored rows
      */
     public long applyUpdate(boolean mayShareKeys) {
-        long newRowCount = blocks.stream().mapToLong(WrittenBlock::getRowCount).sum();
-        var _ = target.applyEdit(Optional.empty(), edit -> {
-            WriteContext context = target.getContext();
-            new KeyWindows(context, context.openBlocks(target.getEncoder().table(), blocks))
-                    .mapKeys(
-                            keys -> KeyCounts.probeWholeRuns(schema.getKeyCodec(), keys, edit::probeKeys)
-                                    .orElseGet(() -> probeUpdatedKeys(edit, keys, mayShareKeys))
-                                    .findRuns(_ -> true),
-                            edit.getRewriter()::deleteRuns);
-            edit.countRemovedRows(newRowCount);
+        return target.applyEdit(Optional.empty(), edit -> {
+            edit.replaceKeys(
+                    target.getContext().openBlocks(target.getEncoder().table(), blocks),
+                    keys -> KeyCounts.probeWholeRuns(schema.getKeyCodec(), keys, edit::probeKeys)
+                            .orElseGet(() -> probeUpdatedKeys(edit, keys, mayShareKeys)));
             edit.addNewBlocks(blocks);
         });
-        return newRowCount;
     }
 
     private static KeyCounts probeUpdatedKeys(TableEdit edit, long[] keys, boolean mayShareKeys) {
-        RowBatch keyRows = RowBatch.ofLongs(keys);
-        KeyCounts counts = edit.probeKeys(selectKeys(keyRows, findFirstRows(keyRows)));
+        KeyCounts counts = edit.probeKeys(TableEdit.removeRepeatedKeys(keys));
         int row = 0;
         for (int index = 0; index < counts.keys().length; index++) {
             int firstRow = row;
@@ -155,7 +148,10 @@ public final class UpsertEditor extends SpooledEditor {
                 new TableBlocks(proposed, /* isEmpty= */ false), edit.listOverlappingBlocks(proposed))) {
             edit.addNewBlocks(blocks);
         } else if (action != null && action.replacesWholeRows()) {
-            edit.replaceKeys(proposed, (keys, _) -> checkDistinct(keys));
+            edit.replaceKeys(proposed, keys -> {
+                checkDistinct(keys);
+                return edit.probeKeys(keys);
+            });
             edit.addNewBlocks(blocks);
         } else {
             List<Integer> columnIndexes = Lists.asList(
