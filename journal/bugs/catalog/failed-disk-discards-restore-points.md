@@ -6,7 +6,7 @@
 
 **Cause.** `File.getUsableSpace` returns 0 after an error, so the worker reported a budget equal to its usage. `RestorePointExpiry` and `BlockReleaser` each took that for a full disk.
 
-**Fix.** A worker that cannot query its file system reports a disk fault in the same heartbeat. Both decisions use `WorkerStatus.getUsedSpaceRatio`, which ignores the disk of a worker with a fault.
+**Fix.** A worker that cannot query its file system reports a disk fault in the same heartbeat. Both decisions use `WorkerStatus.getUsedDiskRatio`, which ignores the disk of a worker with a fault.
 Workers of 0.6.0 report no fault, so before cluster version 3 it also ignores a budget that equals the usage. A grace period was rejected: a disk can stay failed for longer than any, and each real shortage would wait for it.
 
 **Tests.** `RestorePointTest.failedDiskDoesNotCountAsShortOfSpace` and `BlockStoreTest.unknownFreeSpaceIsAWriteFailureUntilTheDiskReturns`.

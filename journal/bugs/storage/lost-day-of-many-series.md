@@ -13,4 +13,4 @@ Two alternatives were rejected. A tombstone for each series would take a million
 **Tests.** `LostReplicaTest`: `lostTimesOfManySeriesAreDeletedWithoutTheOthers`, `earlierTimesOfManySeriesStayReadableAfterALaterBlockIsLost`, `deletionOfSomeLostTimesNamesAllOfTheirPartition` and `mergedBlockKeepsTheTimesOfItsSources`.
 
 **Cost.** About 32 bytes of heap for each block with times. Such a DELETE first waits for its read to fail, passes up to whole partitions through the coordinator, and conflicts with any write to those keys.
-The blocks of a clustering, which mostly do span their partition, have no times.
+The blocks of a clustering, which mostly do span their partition, have no times: `laterTimesOfManySeriesStayReadableAfterAClusteredBlockIsLost` is expected to fail.

@@ -28,16 +28,17 @@ final class RestorePointExpiry {
     private final ReplicaView view;
     private final CatalogState state;
     private final Map<Integer, Double> excessBytesByWorkerId = new HashMap<>();
+    private final Map<Integer, Double> excessBlockCountsByWorkerId = new HashMap<>();
 
     RestorePointExpiry(ReplicaView view) {
         this.view = view;
         state = view.getState();
-        for (WorkerStatus worker : view.getWorkers().values()) {
-            double usedRatio = worker.getUsedSpaceRatio(state.getClusterVersion());
-            if (usedRatio > MAX_USED_RATIO) {
-                excessBytesByWorkerId.put(worker.id(), worker.getUsedDiskBytes() * (1 - MAX_USED_RATIO / usedRatio));
+        view.getWorkers().values().stream().filter(WorkerStatus::live).forEach(worker -> {
+            double diskRatio = worker.getUsedDiskRatio(state.getClusterVersion());
+            if (diskRatio > MAX_USED_RATIO) {
+                excessBytesByWorkerId.put(worker.id(), worker.getUsedDiskBytes() * (1 - MAX_USED_RATIO / diskRatio));
             }
-        }
+        });
     }
 
     /** Returns the points that have outlasted the retention time. */
@@ -77,7 +78,8 @@ final class RestorePointExpiry {
 
     /** Returns the oldest points whose discarding brings each worker down to {@link #MAX_USED_RATIO}, as far as any can. Call it once. */
     List<RestorePoint> listDisplacedPoints() {
-        if (excessBytesByWorkerId.isEmpty()) {
+        countExcessBlocks();
+        if (excessBytesByWorkerId.isEmpty() && excessBlockCountsByWorkerId.isEmpty()) {
             return List.of();
         }
         List<RestorePoint> points = state.getUndo()
@@ -92,7 +94,7 @@ final class RestorePointExpiry {
             List<BlockEntry> blocks = listRetiredBlocks(point);
             if (blocks.stream()
                     .flatMap(block -> state.getReplicas(block.id()).stream())
-                    .anyMatch(excessBytesByWorkerId::containsKey)) {
+                    .anyMatch(workerId -> excessBytesByWorkerId.containsKey(workerId) || excessBlockCountsByWorkerId.containsKey(workerId))) {
                 displaced.add(point);
                 for (BlockEntry block : blocks) {
                     if (pointCounts.remove(block.id(), 1) == 1) {
@@ -116,10 +118,25 @@ final class RestorePointExpiry {
                         && !requireNonNull(view.getWorkers().get(workerId)).hasDiskFault());
     }
 
+    /** A heartbeat has only the used fraction of the limit of blocks, so their number comes from the catalog. */
+    private void countExcessBlocks() {
+        List<WorkerStatus> fullWorkers = view.getWorkers().values().stream()
+                .filter(worker -> worker.live() && worker.getUsedIndexRatio() > MAX_USED_RATIO)
+                .toList();
+        if (fullWorkers.isEmpty() || state.getUndo().streamPoints().findAny().isEmpty()) {
+            return;
+        }
+        Multiset<Integer> workerIds = HashMultiset.create();
+        state.getAllReplicas().values().forEach(workerIds::addAll);
+        fullWorkers.forEach(worker -> excessBlockCountsByWorkerId.put(
+                worker.id(), workerIds.count(worker.id()) * (1 - MAX_USED_RATIO / worker.getUsedIndexRatio())));
+    }
+
     private void subtractBlock(BlockEntry block) {
         for (int workerId : state.getReplicas(block.id())) {
             excessBytesByWorkerId.computeIfPresent(
                     workerId, (_, byteCount) -> byteCount > block.byteCount() ? byteCount - block.byteCount() : null);
+            excessBlockCountsByWorkerId.computeIfPresent(workerId, (_, count) -> count > 1 ? count - 1 : null);
         }
     }
 

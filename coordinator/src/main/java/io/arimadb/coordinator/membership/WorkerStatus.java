@@ -43,27 +43,20 @@ public record WorkerStatus(
                 : getFreeDiskBytes();
     }
 
-    /**
-     * Returns the used fraction of the space for blocks, on disk or in the index, whichever is larger. It is 0 for a worker that is down, and
-     * omits the disk if its free space may be unknown, so that a fault is never a reason to delete data.
-     */
-    public double getUsedSpaceRatio(ClusterVersion clusterVersion) {
-        if (!live) {
-            return 0;
-        }
-        double indexRatio = segments.stream()
-                .mapToDouble(SegmentUsage::getIndexUsedRatio)
-                .max()
-                .orElse(0);
+    /** Returns the used fraction of the limit of blocks. */
+    public double getUsedIndexRatio() {
+        return segments.stream().mapToDouble(SegmentUsage::getIndexUsedRatio).max().orElse(0);
+    }
+
+    /** Returns the used fraction of the disk budget. It is 0 if the free space may be unknown, so that a fault is never a reason to delete data. */
+    public double getUsedDiskRatio(ClusterVersion clusterVersion) {
         long usedBytes = getUsedDiskBytes();
         // A worker of release 0.6.0 reports no fault, only a budget that equals its usage, divided among the segments
         // and rounded down.
         boolean mayHaveFault = hasDiskFault()
                 || (!clusterVersion.isAtLeast(ClusterVersion.THIRD)
                         && Math.abs(usedBytes - getDiskBudgetBytes()) < segments.size());
-        return mayHaveFault || usedBytes == 0
-                ? indexRatio
-                : Math.max(indexRatio, (double) usedBytes / (usedBytes + getFreeDiskBytes()));
+        return mayHaveFault || usedBytes == 0 ? 0 : (double) usedBytes / (usedBytes + getFreeDiskBytes());
     }
 
     public boolean hasDiskFault() {

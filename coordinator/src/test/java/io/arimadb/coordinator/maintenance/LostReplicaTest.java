@@ -4,6 +4,8 @@ import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.arimadb.common.ArimadbException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCodec;
@@ -240,8 +242,20 @@ class LostReplicaTest extends MaintenanceTestBase {
                 .containsExactly(new TimeRange(1, MergePlanner.MIN_MERGED_BLOCK_COUNT));
     }
 
+    @Test
+    @ExpectedToFail(value = "a sorted block has no times", withExceptions = ArimadbException.class)
+    void laterTimesOfManySeriesStayReadableAfterAClusteredBlockIsLost() throws IOException {
+        createTableOfManySeries();
+        appendToThreeSeries(LongStream.range(0, 1000).toArray());
+        appendToThreeSeries(LongStream.range(1000, 2000).toArray());
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        replaceDisk(1);
+
+        assertThat(countRows(new TimeRange(2000, 3000))).isZero();
+    }
+
     private TableSchema createTableOfManySeries() throws IOException {
-        startCluster(1, 1);
+        startCluster(1, 1, 1024);
         TableSchema schema = new TableSchema(
                 List.of(new Column("ts", ColumnType.BIGINT), new Column("meter", ColumnType.TEXT)),
                 0,

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.maintenance;
 import static io.arimadb.coordinator.catalog.UserIdentity.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -127,6 +128,27 @@ class RestorePointTest extends MaintenanceTestBase {
     }
 
     @Test
+    void limitOfBlocksDisplacesOnlyThePointsThatExceedIt() throws IOException {
+        startRetainingCluster(1, 1);
+        for (int count = 0; count < 4; count++) {
+            insertKeys(1, 1);
+            commit(transaction -> transaction.truncateTable(TABLE));
+        }
+        commit(transaction -> writeKeys(transaction, new Random(1).longs(10_000)));
+        List<RestorePoint> points = listPoints();
+        // One of the five blocks less is below 75%.
+        SegmentUsage usage = SegmentUsage.newBuilder()
+                .setDiskUsedBytes(sumBlockBytes(1))
+                .setDiskBudgetBytes(1L << 30)
+                .setIndexUsedRatio(0.9)
+                .build();
+
+        discardPointsFor(createStatus(List.of(usage)));
+
+        assertThat(listPoints()).isEqualTo(points.subList(1, 4));
+    }
+
+    @Test
     void smallestRemovalsAreDiscardedWhenTheirTombstonesExceedTheCatalogLimit() throws IOException {
         startRetainingCluster(1, 1);
         int tombstoneCount = 1000;
@@ -248,14 +270,22 @@ class RestorePointTest extends MaintenanceTestBase {
                         .setHasDiskFault(hasDiskFault)
                         .build())
                 .toList();
-        WorkerStatus worker = new WorkerStatus(1, new NodeAddress("localhost", 1), "", true, false, 1, 1, 0, segments);
+        WorkerStatus worker = createStatus(segments);
 
         assertThat(BlockReleaser.isShortOfSpace(worker, catalog.read())).isEqualTo(isShortOfSpace);
         if (catalog.read().getClusterVersion().equals(cluster.catalog.read().getClusterVersion())) {
-            new RestorePointDiscarder(context, 1)
-                    .discardPoints(Instant.now(), new ReplicaView(cluster.catalog.read(), List.of(worker), Map.of()));
+            discardPointsFor(worker);
             assertThat(listPoints()).hasSize(isShortOfSpace ? 0 : 1);
         }
+    }
+
+    private static WorkerStatus createStatus(List<SegmentUsage> segments) {
+        return new WorkerStatus(1, new NodeAddress("localhost", 1), "", true, false, 1, 1, 0, segments);
+    }
+
+    private void discardPointsFor(WorkerStatus worker) {
+        new RestorePointDiscarder(context, 1)
+                .discardPoints(Instant.now(), new ReplicaView(cluster.catalog.read(), List.of(worker), Map.of()));
     }
 
     private void startRetainingCluster(int workerCount, int replicationFactor) throws IOException {

@@ -5,6 +5,8 @@ import static io.arimadb.coordinator.table.TestTables.createRows;
 import static io.arimadb.coordinator.table.TestTables.createTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.common.ArimadbException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.KeyRange;
@@ -45,6 +47,19 @@ class TransactionMemoryTest {
             transaction.deleteRanges(table, createScatteredKeys(0, 1000));
             transaction.commit();
             assertThat(getReservedBytes()).isZero();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore holds three copies of its tables' series ids",
+            withExceptions = ArimadbException.class)
+    void seriesOfNewTablesMayTakeHalfOfAUsersShare() {
+        try (TransactionMemory memory = new TransactionMemory(cluster.budget, UserIdentity.FIRST_ADMINISTRATOR)) {
+            long dictionaryBytes = cluster.budget.getMaxShareBytes() / 2;
+            memory.reserveSeries(dictionaryBytes);
+
+            assertThat(getReservedBytes()).isGreaterThanOrEqualTo(dictionaryBytes);
         }
     }
 
