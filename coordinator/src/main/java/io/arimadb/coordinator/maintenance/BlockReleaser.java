@@ -151,6 +151,8 @@ final class BlockReleaser {
     }
 
     static boolean isShortOfSpace(WorkerStatus worker, CatalogState state) {
-        return worker.live() && Math.max(worker.getUsedDiskRatio(state.getClusterVersion()), worker.getUsedIndexRatio()) > MAX_USED_RATIO;
+        return worker.live()
+                && Math.max(worker.getUsedDiskRatio(state.getClusterVersion()), worker.getUsedIndexRatio())
+                        > MAX_USED_RATIO;
     }
 }

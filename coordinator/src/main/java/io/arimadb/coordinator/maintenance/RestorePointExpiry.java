@@ -94,7 +94,8 @@ final class RestorePointExpiry {
             List<BlockEntry> blocks = listRetiredBlocks(point);
             if (blocks.stream()
                     .flatMap(block -> state.getReplicas(block.id()).stream())
-                    .anyMatch(workerId -> excessBytesByWorkerId.containsKey(workerId) || excessBlockCountsByWorkerId.containsKey(workerId))) {
+                    .anyMatch(workerId -> excessBytesByWorkerId.containsKey(workerId)
+                            || excessBlockCountsByWorkerId.containsKey(workerId))) {
                 displaced.add(point);
                 for (BlockEntry block : blocks) {
                     if (pointCounts.remove(block.id(), 1) == 1) {

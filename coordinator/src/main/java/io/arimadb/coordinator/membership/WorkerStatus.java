@@ -45,7 +45,10 @@ public record WorkerStatus(
 
     /** Returns the used fraction of the limit of blocks. */
     public double getUsedIndexRatio() {
-        return segments.stream().mapToDouble(SegmentUsage::getIndexUsedRatio).max().orElse(0);
+        return segments.stream()
+                .mapToDouble(SegmentUsage::getIndexUsedRatio)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the used fraction of the disk budget. It is 0 if the free space may be unknown, so that a fault is never a reason to delete data. */

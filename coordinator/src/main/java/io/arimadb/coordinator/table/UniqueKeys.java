@@ -10,6 +10,9 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.storage.ColumnFilter;
+import io.arimadb.storage.KeyBounds;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
@@ -79,7 +82,14 @@ final class UniqueKeys {
         findRepeatedKey(keys).ifPresent(key -> {
             throw createViolation(table, key);
         });
-        TableReader storedRows = view.openReader(table.name(), KeyCounts.getSpan(keys));
+        // The span of the keys of several series covers all times of their partitions.
+        KeyCodec codec = table.schema().getKeyCodec();
+        List<ColumnFilter> filters = codec.isPacked()
+                ? List.of(ColumnFilter.ofTimes(
+                        table.schema().timeColumnIndex(),
+                        List.of(KeyBounds.ofKeys(keys, keys.length, codec).getTimes(codec))))
+                : List.of();
+        TableReader storedRows = view.openReader(table.name(), KeyCounts.getSpan(keys), filters);
         findUsedKey(storedRows, keys).ifPresent(key -> {
             throw isInsertedAfterUpsert(view, storedRows.getTable(), key)
                     ? TableStatements.createConflictError(table.name())

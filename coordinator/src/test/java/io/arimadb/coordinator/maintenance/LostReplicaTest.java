@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.arimadb.common.ArimadbException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCodec;
@@ -35,6 +34,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Workers are lost for good, while a transaction is open or after its commit. */
 class LostReplicaTest extends MaintenanceTestBase {
@@ -285,10 +285,7 @@ class LostReplicaTest extends MaintenanceTestBase {
                 rows.endRow();
             }
         }
-        commit(transaction -> {
-            transaction.append(TABLE, rows.build());
-            transaction.markKeysChecked(TABLE);
-        });
+        commit(transaction -> transaction.append(TABLE, rows.build()));
     }
 
     /** Also inserts the keys 10 and 11, which stay readable. */

@@ -3,7 +3,6 @@ package io.arimadb.coordinator.maintenance;
 import static io.arimadb.coordinator.catalog.UserIdentity.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Random;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

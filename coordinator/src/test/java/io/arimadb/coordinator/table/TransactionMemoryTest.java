@@ -6,7 +6,6 @@ import static io.arimadb.coordinator.table.TestTables.createTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.common.ArimadbException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.KeyRange;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionMemoryTest {
     @AutoClose
