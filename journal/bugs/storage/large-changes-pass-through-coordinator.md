@@ -11,7 +11,8 @@
 | Neighboring blocks have the same replicas, so probes in key order kept three of 100 workers busy: 50 s of the UPDATE | An UPDATE knows that its keys are stored. It probes only the first and the last of each series, and compares the count between them | `RowEditorTest.wholeRunsAreProvenByTheirFirstAndLastKeys` |
 | Each batch of 500,000 keys probed every block, also in key order: 43 s of the DELETE | A batch of mere keys grows to 2^23 while memory is spare. Probes go out in random order, up to 128 at once | `RowEditorTest.keysThatExceedOneProbeAreCountedAcrossItsSlices` |
 
-With the first four fixes, the statements took 70 and 93 s on that cluster, whose profile gave the last two.
+With the first four fixes, the statements took 70 and 93 s on that cluster, whose profile gave the last two. With all, they took 21.7 and 55.3 s, against a goal of 60 s each.
+Those are single runs, on different hosts.
 
 | On one busy machine with three workers; medians | Before | After |
 |---|---|---|

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.primitives.Longs;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowEditorTest {
     private static final TableSchema SCHEMA = new TableSchema(
@@ -64,6 +66,25 @@ class RowEditorTest {
             // Their probes get only the tombstones of their own keys.
             insertRow(cluster, 9, 0);
             TestTables.assertFailure(ErrorCode.UNIQUE_VIOLATION, () -> insertRow(cluster, 9, 1));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "beyond 262,144 series, only a writer that precedes the statement keeps their tombstones apart",
+            withExceptions = ArimadbException.class)
+    void deletionFromVeryManySeriesCommitsAfterALaterReading() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(cluster, 270_000, 270_000, new long[] {0});
+
+            TestTables.runTransaction(cluster, transaction -> {
+                assertThat(transaction.deleteTimes("t", List.of(new TimeRange(0, 0))))
+                        .isEqualTo(270_000);
+                insertRow(cluster, 7, 1);
+            });
+
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isOne();
         }
     }
 
