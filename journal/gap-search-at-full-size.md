@@ -109,7 +109,7 @@ Two models that wrote none of the code tested it on local clusters, with 1.1e6 t
 | 39 fits during the rolling upgrade from 0.6.0, with one coordinator | The bits of 0.6.0 |
 | Workers with heaps of 128 to 256 MB | Refused every fit with gaps. CI showed it too. After the bound, the tester's script completes at 128 and 192 MB |
 
-The survey found two faults of regressions with `d = 2`, which 4d5ce984 has too. They are the expected failures of `OpenSurveyFindingsTest`.
+The survey found two faults of regressions with `d = 2`, which 4d5ce984 has too. Both are [fixed](bugs/estimator/rounded-errors-of-integrated-regression.md), and `SurveyCommandTest` has their seeds.
 
 ## Wrong guesses
 

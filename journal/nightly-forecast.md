@@ -18,7 +18,7 @@ While the blocks of an ordered scan do not overlap, their first pages grow to 19
 | Option for the tasks | Outcome |
 |---|---|
 | Read only the last rows of a series | Rejected. A gap or an invalid value anywhere changes the result |
-| Return the series in any order | Rejected. The models still arrive in order, and programs may rely on it |
+| Return the series in any order | Rejected at first, since the models still arrive in order. A table of over 64 blocks gives up that order, as below |
 | **Read ahead until each worker has its own series** | Chosen. The window grows only while the consumer waits and a slot is free, and only with optional memory |
 
 A forecast of 48 steps takes about 6 KB in the window, so a heap of 4.8 GiB covers 110,000 series. When the window cannot grow, idle workers take batches from all holders in turn. The requests are now built on the tasks' threads.

@@ -1,6 +1,6 @@
 # A user could get the searches of another of the same name
 
-K26, with no script. It was admitted in the documents.
+It has no script. It was admitted in the documents.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A local cluster was open to every account on its machine
 
-Case: `known_local_cluster_is_open` (K25). Found by a model testing the limits that the documents admit.
+Case: `known_local_cluster_is_open`. Found by a model testing the limits that the documents admit.
 
 Any process could join a default local cluster as a worker and receive its rows, and the catalog and blocks had mode 644.
 

@@ -1,6 +1,6 @@
 # The chunk size selected the minimum
 
-Case `numerics_minimum_depends_on_chunks.py` (K7, K8), found by a model that tested the numerics.
+Case `numerics_minimum_depends_on_chunks.py`, found by a model that tested the numerics.
 
 **Symptom.** `(0,0,5)` on a twice-integrated series ended 19 units of log-likelihood apart on clusters with two values of `--chunk-rows`,
 and `fit --sequential` followed each. In 9,000 random pairs of one chunk against 2 to 13, six fits differed, all with p = 5.

@@ -1,6 +1,6 @@
 # Pure AR orders failed on a periodic series
 
-Case `numerics_slow_or_failed_fits.py` (K22), found by a model that tested the numerics.
+Case `numerics_slow_or_failed_fits.py`, found by a model that tested the numerics.
 
 **Symptom.** `(13,0,0)` on a fixed cycle of 12 plus noise "did not converge". `(5,0,5)` on a twice-integrated series took 271 passes.
 

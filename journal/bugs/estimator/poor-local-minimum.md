@@ -1,6 +1,6 @@
 # The default start ended below the zero start
 
-Case `numerics_poor_local_minimum.py` (K9), found by a model that tested the numerics.
+Case `numerics_poor_local_minimum.py`, found by a model that tested the numerics.
 
 **Symptom.** `(4,0,4)` on 300,000 rows of feeders ended 117 to 236 units of log-likelihood below `initial_values => 'zero'`.
 

@@ -1,6 +1,6 @@
 # Standard errors of seasonal orders with a slow MA root were off
 
-Case `numerics_seasonal_standard_errors.py` (K13), found by a model that tested the numerics.
+Case `numerics_seasonal_standard_errors.py`, found by a model that tested the numerics.
 
 **Symptom.** With a plain MA root at 0.9999 in a seasonal order, standard errors were up to 2.7% off.
 

@@ -1,6 +1,6 @@
 # A seasonal fit ended with a step that no pass had checked
 
-K12. It has no script: a model read it in [the journal](../../seasonal-roots.md), and one that tested the numerics found no wrong result from it.
+It has no script: a model read it in [the journal](../../seasonal-roots.md), and one that tested the numerics found no wrong result from it.
 
 **Cause.** To save a pass, an order with an extrapolated start took its last Newton step of up to 1e-7 without an evaluation. Its residuals and
 Hessian were those before the step.
@@ -11,5 +11,5 @@ Hessian were those before the step.
 
 **Cost.** At most one evaluation for those orders.
 
-The other half of K12, the boundary tolerances, is unchanged. `RoundingCheck` propagates each accepted mismatch to the step, and switches to
+The other half of that finding, the boundary tolerances, is unchanged. `RoundingCheck` propagates each accepted mismatch to the step, and switches to
 compensated arithmetic where it could matter ([boundary-check.md](../../boundary-check.md)).

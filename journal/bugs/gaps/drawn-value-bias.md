@@ -1,6 +1,6 @@
 # Drawn runs moved coefficients by many standard errors
 
-Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of an MA root of up to 0.95 is fixed. That of most slower ones and of -0.95 with `d = 0`, and the error on merged feeders remain, as stated limits of `'draw'`. The default is now [the likelihood](../../likelihood-on-chunks.md).** The case passes its true model under the likelihood, within 0.2 standard errors. Its feeders, a wrong model, move by up to 26, as [they must](../../../docs/missing-readings.md#the-likelihood).
+Case `numerics_drawn_value_bias.py`, found by a model that tested the numerics. **The bias of an MA root of up to 0.95 is fixed. That of most slower ones and of -0.95 with `d = 0`, and the error on merged feeders remain, as stated limits of `'draw'`. The default is now [the likelihood](../../likelihood-on-chunks.md).** The case passes its true model under the likelihood, within 0.2 standard errors. Its feeders, a wrong model, move by up to 26, as [they must](../../../docs/missing-readings.md#the-likelihood).
 With `'draw'` named, the case passes all but the feeders with 10% missing in runs of 900, which move by 7 to 10, within [the limit below](#jumps-between-feeders). The two other cases that assert the draws' behavior,
 `analyst_drawn_value_diverges` and `analyst_rank_with_gaps`, pass with it.
 

@@ -16,7 +16,7 @@ Case: the second and third tables of the files that 0.2.0 refused. Found by a mo
 `day_sections.csv`, `short_last_row.tsv`, `date_on_first_row_only.csv` and `duplicate_column_name.csv` stay refused, with their line or
 column. The manual promises none of these layouts, and each needs a guess that could hide a truncated or shifted row.
 
-## The sampled check for repeated times (K16)
+## The sampled check for repeated times
 
 `KeySample` examines 32 times, so the notice about a second series was missing when under a tenth of the times repeated.
 `DuplicateKeyFinder` now checks every time of a load of up to 2^21 rows, and a million or more times of a larger one, in 16 MiB

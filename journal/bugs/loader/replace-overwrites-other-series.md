@@ -1,6 +1,6 @@
 # `--replace` deleted another series
 
-Case: `known_replace_overwrites_other_series` (K4). Found by a model testing the limits that the documents admit.
+Case: `known_replace_overwrites_other_series`. Found by a model testing the limits that the documents admit.
 
 Twenty meters with one row each were replaced by twenty others, since their numbers looked like readings.
 

@@ -1,6 +1,6 @@
 # A search of over four orders got none of its owner's guaranteed fits
 
-**Found by** a model that tested the limits of 0.6.0 (K27, `stress_k27_slow_search_blocks_size_class`).
+**Found by** a model that tested the limits of 0.6.0.
 
 **How it showed.** While one user's slow search filled the workers' chunk memory, another user's twelve orders stayed `queued` until it ended. The same held for the
 seventeenth owner in a full size class.

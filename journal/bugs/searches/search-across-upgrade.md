@@ -1,6 +1,6 @@
 # A search that spanned an upgrade ranked fits of different values together
 
-K18. It has no script; a model found it by comparing the changelog of 0.4.0 with docs/catalog.md.
+It has no script; a model found it by comparing the changelog of 0.4.0 with docs/catalog.md.
 
 **Cause.** The check that a resumed search still has its rows ran only for searches from before 0.3.0, and compared only counts. A
 release that draws other values for the same gaps passed it.

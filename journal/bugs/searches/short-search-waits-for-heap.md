@@ -1,6 +1,6 @@
 # A burst of long searches delayed a short one by half a minute
 
-**Found by** a model that tested the limits of 0.6.0 (K23, `stress_k23_burst_delays_short_searches`).
+**Found by** a model that tested the limits of 0.6.0.
 
 **How it showed.** Eight users submitted six seasonal searches each on tables of 4e6 rows, to a coordinator with a heap of 1 GiB. A ninth user's search of 500,000 rows then took 20 to 28 s instead of 0.4.
 

@@ -1,6 +1,6 @@
 # Arithmetic on stored numerics had binary errors
 
-K17, with no script, and the check of the epoch in the notes for `sql_small_silent_differences`. Found by models that compared
+A fault without a script, and the check of the epoch in the notes for `sql_small_silent_differences`. Found by models that compared
 queries with PostgreSQL.
 
 ## Symptom

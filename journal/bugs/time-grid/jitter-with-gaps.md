@@ -1,6 +1,6 @@
 # Jitter with missing readings lost the grid
 
-Cases `analyst_jitter_with_gaps.py` and `analyst_grid_details.py` (K15), found by a model that tested the analyst's functions.
+Cases `analyst_jitter_with_gaps.py` and `analyst_grid_details.py`, found by a model that tested the analyst's functions.
 
 | Symptom | Cause | Fix |
 |---|---|---|
