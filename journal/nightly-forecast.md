@@ -21,15 +21,18 @@ While the blocks of an ordered scan do not overlap, their first pages grow to 19
 | Return the series in any order | Rejected at first, since the models still arrive in order. A table of over 64 blocks gives up that order, as below |
 | **Read ahead until each worker has its own series** | Chosen. The window grows only while the consumer waits and a slot is free, and only with optional memory |
 
-A forecast of 48 steps takes about 6 KB in the window, so a heap of 4.8 GiB covers 110,000 series. When the window cannot grow, idle workers take batches from all holders in turn. The requests are now built on the tasks' threads.
+A forecast of 48 steps takes about 6 KB in the window, so a heap of 4.8 GiB covers about 90,000 series. When the window cannot grow, idle workers take batches from all holders in turn. The requests are now built on the tasks' threads.
 
 With both changes, the reference cluster took 100 s on slower hosts. Its thread dumps showed what remained.
 
 | Seconds | Cause | Change |
 |---|---|---|
-| 13 | The first scan of the models had its 64 calls on one replica group at a time | A table of more blocks than that is read in the order of writing, which alternates between the workers. That gives up the order of the series, which no page promised. A batch ends with its holders' series |
+| 13 | The first scan of the models had its 64 calls on one replica group at a time | A table of more blocks than that is read in a shuffled order of its blocks. That gives up the order of the series, which no page promised. A batch ends with its holders' series |
 | About 40 | The second scan was suspended between its batches, and resumed with small pages | The same, and a resumed scan keeps its page size |
 | About 25 and 15 | The session's thread, and DuckDB, which only tested `error IS NULL` | That test on a function's rows needs no DuckDB |
+
+The next run took 72 s. I had taken an unordered scan to follow the order of writing, but it sorts a commit's blocks by key, so the calls still went to one group at a time. The window then took all optional memory, so
+the scan resumed with pages of a sixteenth of their size, and most thread dumps were waiting for it. The blocks are now really shuffled, and the window leaves a fifth of the optional memory free.
 
 ## Measurements
 

@@ -48,6 +48,9 @@ final class BatchWindow<I, T> extends AbstractIterator<T> implements AutoCloseab
     /** A result as objects is at most this fraction of the same with its message and its rows. */
     private static final int RETAINED_BYTES_DIVISOR = 3;
 
+    /** This fraction of the window stays free, so that the scan of its inputs keeps its page size when it resumes. */
+    private static final int HEADROOM_DIVISOR = 4;
+
     private final BatchJob<I, T> job;
     private final PeekingIterator<I> unreadInputs;
     private final InputStack<I> spilledBatches;
@@ -257,7 +260,8 @@ final class BatchWindow<I, T> extends AbstractIterator<T> implements AutoCloseab
     /** Waits only for the memory of the first batch, and holds none meanwhile. */
     private boolean reserveResults(Batch batch) {
         if (batch.index != batches.firstKey()) {
-            return reservation.tryResizeOptional(sumBytes(1) + batch.resultBytes);
+            long byteCount = sumBytes(1) + batch.resultBytes;
+            return reservation.tryResizeOptional(byteCount + byteCount / HEADROOM_DIVISOR);
         }
         if (!reservation.tryResizeInShare(sumBytes(1) + batch.resultBytes)) {
             try {

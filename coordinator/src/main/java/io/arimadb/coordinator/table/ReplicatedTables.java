@@ -113,9 +113,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private RowCursor openDistinctScan(UserIdentity user, TableReader reader, ScanRequest request) {
         var permits =
                 new BlockScan.Permits(fetchPermitsByUser.getSemaphore(user), corePermitsByUser.getSemaphore(user));
-        PagedScan scan = request.order() == ScanRequest.RowOrder.UNORDERED
-                ? new UnorderedScan(reader, request, permits)
-                : new OrderedScan(reader, request, permits);
+        PagedScan scan =
+                request.order() == ScanRequest.RowOrder.UNORDERED || request.order() == ScanRequest.RowOrder.SHUFFLED
+                        ? new UnorderedScan(reader, request, permits)
+                        : new OrderedScan(reader, request, permits);
         return new BudgetedScan(
                 scan, reader.listBlocks(), request, budget.openReservation(user, "a table scan"), reclaimer);
     }

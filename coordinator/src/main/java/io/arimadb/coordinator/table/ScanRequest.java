@@ -42,6 +42,8 @@ public record ScanRequest(
     /** The order of the result by key, which within one series is the order by time. */
     public enum RowOrder {
         UNORDERED,
+        /** As {@link #UNORDERED}, with the blocks in a fixed pseudorandom order, since neighboring ones are often on the same workers. */
+        SHUFFLED,
         ASCENDING,
         DESCENDING
     }

@@ -1,10 +1,15 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.storage.RowBatch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Returns the blocks one after another, in the order in which they were written. */
+/** Returns the blocks one after another, in the order in which they were written unless the request shuffles them. */
 final class UnorderedScan implements PagedScan {
     private static final int FIRST_PAGE_BYTES = 256 << 10;
     private static final int PAGE_BYTES = 4 << 20;
@@ -17,7 +22,11 @@ final class UnorderedScan implements PagedScan {
     private long remainingLimit;
 
     UnorderedScan(TableReader reader, ScanRequest request, BlockScan.Permits permits) {
-        blocks = new BlockQueue(reader.listBlocks(), block -> new BlockScan(reader, block, request, permits));
+        List<BlockEntry> entries = new ArrayList<>(reader.listBlocks());
+        if (request.order() == ScanRequest.RowOrder.SHUFFLED) {
+            Collections.shuffle(entries, new Random(0));
+        }
+        blocks = new BlockQueue(entries, block -> new BlockScan(reader, block, request, permits));
         remainingLimit = request.limit();
     }
 

@@ -114,6 +114,26 @@ class TableReaderTest {
         }
     }
 
+    @Test
+    void shuffledScanReadsEveryBlockOnceAndSeparatesNeighbors(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            List<Long> keys = LongStream.range(0, 20).boxed().toList();
+            String tableName = TestTables.createTable(
+                    cluster,
+                    keys.stream()
+                            .map(key -> TestTables.createRows(LongStream.of(key), 1))
+                            .toArray(RowBatch[]::new));
+            try (Transaction transaction = cluster.begin();
+                    ReadView view = transaction.openView()) {
+                assertThat(TestTables.readRows(
+                                view, tableName, KeyRange.ALL, ScanRequest.RowOrder.SHUFFLED, ScanRequest.NO_LIMIT))
+                        .map(TestTables.Row::key)
+                        .containsExactlyInAnyOrderElementsOf(keys)
+                        .isNotEqualTo(keys);
+            }
+        }
+    }
+
     private static TableReader openReader(
             InProcessCluster cluster, RpcChannels channels, String tableName, ClientInterceptor interceptor) {
         CatalogState state = cluster.catalog.read();

@@ -67,13 +67,13 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
 
     /**
      * Returns the models in the order of the table's key, unless it has more blocks than a scan prefetches. Those that {@code arima_fit_each} has just
-     * written would then be read from a few workers at a time, while their order of writing alternates between all.
+     * written would then be read from a few workers at a time, and so would their series.
      */
     @Override
     public Stream<SeriesAnalyses.Model> scanModels() {
         return scanModels(
                 table.blockCount() > ScanRequest.MAX_PREFETCHED_BLOCK_COUNT
-                        ? ScanRequest.RowOrder.UNORDERED
+                        ? ScanRequest.RowOrder.SHUFFLED
                         : ScanRequest.RowOrder.ASCENDING);
     }
 
