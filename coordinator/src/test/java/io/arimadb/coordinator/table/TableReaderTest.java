@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.coordinator.catalog.BlockEntry;
@@ -8,9 +9,12 @@ import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.scheduler.SystemClock;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -31,6 +35,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableReaderTest {
     private static final int BLOCK_COUNT = 16;
@@ -130,6 +135,34 @@ class TableReaderTest {
                         .map(TestTables.Row::key)
                         .containsExactlyInAnyOrderElementsOf(keys)
                         .isNotEqualTo(keys);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/memory/heap-stress-test.md", withExceptions = AssertionError.class)
+    void pageOfRepeatedTextsFitsItsReservation(@TempDir Path directory) throws IOException {
+        TableSchema schema =
+                new TableSchema(List.of(new Column("ts", ColumnType.BIGINT), new Column("id", ColumnType.TEXT)), 0);
+        RowBatch.Builder rows = RowBatch.builder(schema.getColumnTypes());
+        String id = "x".repeat(1000);
+        for (long key = 0; key < 8000; key++) {
+            rows.appendLong(0, key);
+            rows.appendText(1, id);
+            rows.endRow();
+        }
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            TestTables.runTransaction(cluster, transaction -> {
+                transaction.createTable("t", schema);
+                transaction.append("t", rows.build());
+            });
+            try (Transaction transaction = cluster.begin();
+                    ReadView view = transaction.openView();
+                    RowCursor scan = view.scanRows(new ScanRequest(
+                            "t", List.of(0, 1), KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT))) {
+                long pageBytes = requireNonNull(scan.readBatch()).getByteSize();
+
+                assertThat(cluster.budget.getReservedBytes()).isGreaterThanOrEqualTo(pageBytes);
             }
         }
     }
