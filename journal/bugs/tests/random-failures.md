@@ -12,7 +12,7 @@ A model that reviewed 0.6.0 found these by reading. None was seen to fail. The r
 | `BlockReceiverTest` gave the healthy writer a lease of 1 s | Only the paused sender's lease is short | 20 times |
 | `ManySeriesFaultTest` and `LikelihoodSearchTest` passed if the call ended before the kill | They repeat the call until a kill hits it, and check the models each time | 20 times |
 | The driver in `DriverFaultTest` could be the leader | The search is repeated until a follower drives it, and the models are checked each time | 20 executions, each with a follower at the first attempt |
-| `CatchUpTest` and `DiskStallTest` assert an unchanged term, so a scheduling delay of 0.3 s could fail them. `CatchUpTest` also took a delayed poll for a large request | Their election timeouts and their faults last three times as long. A delay of over 0.9 s can still cause an election. The poll allows for what the link carried during its delay | Five runs of the earlier `CatchUpTest` at a load of 70 had no failure, so the cause is inferred |
+| `CatchUpTest` and `DiskStallTest` assert an unchanged term, so a scheduling delay of 0.3 s could fail them. `CatchUpTest` also took a delayed poll for a large request | In those two tests, the election timeout and the fault last three times as long. A delay of over 0.9 s can still cause an election. The poll allows for what the link carried during its delay | Five runs of the earlier `CatchUpTest` at a load of 70 had no failure, so the cause is inferred |
 | `black_box_check` accepted any `23505` of an upsert transaction or of `load --replace` | Every `23505` needs an explanation. Four new corruptions are false ones | One run, below |
 | `black_box_check` upgraded from cluster version 1, which no longer exists | It upgrades from fd542058, and uses all features while the releases are mixed | The same run |
 

@@ -50,13 +50,17 @@ class DiskStallTest {
     @BeforeAll
     static void startCluster() throws IOException {
         disks = new DiskHooks();
+        cluster = startCluster(disks, 1);
+    }
+
+    private static ProcessCluster startCluster(DiskHooks hooks, int electionTimeoutFactor) {
         // A commit that a coordinator lacks needs one worker with a working disk.
-        cluster = ProcessCluster.start(new ClusterOptions(0, 3, 2, 2, null), new TestLaunchSettings() {
+        return ProcessCluster.start(new ClusterOptions(0, 3, 2, 2, null), new TestLaunchSettings() {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
                 return ImmutableList.<String>builder()
-                        .addAll(disks.getJavaOptions(node))
-                        .add("-Darimadb.electionTimeoutFactor=" + ELECTION_TIMEOUT_FACTOR)
+                        .addAll(hooks.getJavaOptions(node))
+                        .add("-Darimadb.electionTimeoutFactor=" + electionTimeoutFactor)
                         .build();
             }
         });
@@ -89,24 +93,28 @@ class DiskStallTest {
     }
 
     @Test
-    void stalledFollowerAndWorkerReportItWithoutAnElection() throws SQLException {
-        int leaderId = waitForLeader(cluster);
-        String termQuery = "SELECT term FROM arimadb_coordinators WHERE role = 'leader'";
-        List<String> term = runSql(cluster, leaderId, termQuery);
-        List<ProcessNode> nodes = List.of(
-                cluster.getCoordinators().get((leaderId + 1) % 3),
-                cluster.getWorkers().getFirst());
+    void stalledFollowerAndWorkerReportItWithoutAnElection() throws IOException, SQLException {
+        try (DiskHooks ownDisks = new DiskHooks();
+                ProcessCluster ownCluster = startCluster(ownDisks, ELECTION_TIMEOUT_FACTOR)) {
+            int leaderId = waitForLeader(ownCluster);
+            String termQuery = "SELECT term FROM arimadb_coordinators WHERE role = 'leader'";
+            List<String> term = runSql(ownCluster, leaderId, termQuery);
+            List<ProcessNode> nodes = List.of(
+                    ownCluster.getCoordinators().get((leaderId + 1) % 3),
+                    ownCluster.getWorkers().getFirst());
 
-        try (var _ = disks.startFault(nodes, FileChannelHook.STALLED)) {
-            runSql(cluster, leaderId, "CREATE TABLE during_follower_stall (ts bigint)");
-            await().atMost(TIMEOUT)
-                    .until(() -> nodes.stream().allMatch(node -> getHealth(node).startsWith("disk stalled")));
-            // The stall lasts five election timeouts in all.
-            Blocking.sleep(DiskMonitor.STALL_TIMEOUT.multipliedBy(ELECTION_TIMEOUT_FACTOR - 1));
+            try (var _ = ownDisks.startFault(nodes, FileChannelHook.STALLED)) {
+                runSql(ownCluster, leaderId, "CREATE TABLE during_follower_stall (ts bigint)");
+                await().atMost(TIMEOUT)
+                        .until(() ->
+                                nodes.stream().allMatch(node -> getHealth(node).startsWith("disk stalled")));
+                // The stall lasts five election timeouts in all.
+                Blocking.sleep(DiskMonitor.STALL_TIMEOUT.multipliedBy(ELECTION_TIMEOUT_FACTOR - 1));
+            }
+
+            await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));
+            assertThat(runSql(ownCluster, leaderId, termQuery)).isEqualTo(term);
         }
-
-        await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));
-        assertThat(runSql(cluster, leaderId, termQuery)).isEqualTo(term);
     }
 
     @Test

@@ -62,6 +62,15 @@ class CatalogSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "a coordinator serves a state that it applied from entries which an old disk has undone before their confirmation",
+            withExceptions = AssertionError.class)
+    void coordinatorsHaveEqualStatesAfterAnOldDiskHasUndoneAnUnconfirmedEntry() throws IOException {
+        assertThat(runSeed(7763, PlantedFault.NONE)).contains(Event.OLD_DISK);
+    }
+
+    @Test
     void singleCoordinatorServesNoOldDisk() throws IOException {
         Multiset<Event> events = EnumMultiset.create(Event.class);
         for (int seed = 0; seed < SEED_COUNT; seed++) {
