@@ -12,6 +12,6 @@ Models without regressors had the same fault (17 to 22 times). Their coefficient
 **Test.** `StuckMeterTest.meterStuckFarFromItsLevelKeepsTheWidthOfARegression`; `meterStuckFarFromItsLevelKeepsTheWidthOfAPlainModel`; `RecentVarianceTest.onlyAFitOfVersionThreeStoresAVarianceWithoutTheFirstStuckReadings`.
 
 `stuckReadingsDoNotNarrowTheIntervals` required every width factor to exceed 0.4. For `(1,1,1)` that held only because the stuck residuals forced the pooled variance: the same meter without stuck readings has
-0.29 to 0.34, and the stuck one now has 0.25. That order must now keep three quarters of the working meter's factor. The other orders keep the limit.
+0.29 to 0.34, and the stuck one now has 0.25. That order must now keep three quarters of the working meter's factor, which must exceed 0.28. The other orders keep the limit.
 
 **Cost.** None.

@@ -185,11 +185,13 @@ class RecentVarianceTest {
                 Arrays.setAll(gappedValues, row -> row % 100 == 99 ? Double.NaN : values[row]);
                 // Without stuck readings, (1,1,1) has factors of 0.3 where the daily cycle returns to its origin.
                 double healthyFactor = computeMinWidthFactor(model, generateFeeder(1));
+                boolean followsCycle = !order.equals("(1,1,1)");
+                assertThat(healthyFactor).isGreaterThan(followsCycle ? 0.4 : 0.28);
 
                 for (double[] readings : List.of(values, gappedValues)) {
                     assertThat(computeMinWidthFactor(model, readings))
                             .as("%d stuck readings and %d later ones", stuckCount, laterCount)
-                            .isGreaterThan(healthyFactor > 0.4 ? 0.4 : 0.75 * healthyFactor);
+                            .isGreaterThan(followsCycle ? 0.4 : 0.75 * healthyFactor);
                 }
             }
         }
