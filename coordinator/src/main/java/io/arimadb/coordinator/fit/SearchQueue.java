@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Searches whose chunks exceed the workers' memory together would evict each other's on every pass, so a search also
  * waits until its chunks fit beside those of its size class. No search that needs memory overtakes it.
  *
- * <p>A search that has to wait still starts if its owner runs fewer than {@link #GUARANTEED_FITS_PER_OWNER} fits. If it has more fits
- * than that, it is <i>limited</i> to that many at a time, and stays in the queue until it is admitted in full.
+ * <p>A search of over {@link #GUARANTEED_FITS_PER_OWNER} fits that has to wait still starts if its owner runs none in its size class. It is
+ * then <i>limited</i> to that many at a time, and stays in the queue until it is admitted in full.
  */
 final class SearchQueue {
     static final int MAX_FITS_PER_SIZE_CLASS = 192;
@@ -208,13 +208,11 @@ final class SearchQueue {
         return null;
     }
 
-    /** Returns the oldest interactive search of an owner who runs fewer than the guaranteed fits, and marks it as limited. */
+    /** Returns the oldest interactive search of an owner who runs none in its size class, and marks it as limited. */
     @Nullable
     Entry limitSearch(Load load) {
         for (Entry entry : entriesBySearchId.values()) {
-            if (entry.priority() == Priority.INTERACTIVE
-                    && load.getOwnerFitCount(entry) < GUARANTEED_FITS_PER_OWNER
-                    && limitedSearchIds.add(entry.searchId())) {
+            if (load.isGuaranteedMemory(entry.limitFits()) && limitedSearchIds.add(entry.searchId())) {
                 return entry;
             }
         }
