@@ -45,9 +45,9 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
     private static final Pattern INVALID_QUANTIFIER = Pattern.compile(
             "(?:\\^|\\(\\?<?[=!][^()]*+\\))[*+?{]|(?:[*+?]|\\{[\\d,]++})\\{|\\{(?:\\d++,)?0*+(?:25[6-9]|2[6-9]\\d|[3-9]\\d\\d|\\d{4})");
 
-    /** A range that starts at a class or at the end of another range. */
+    /** A range that starts or ends at a class, or starts at the end of another range. */
     private static final Pattern INVALID_RANGE =
-            Pattern.compile("(?:\\\\[dswDSW]|:]|[^\\\\]-[^\\\\-])-.", Pattern.DOTALL);
+            Pattern.compile("(?:\\\\[dswDSW]|:]|[^\\\\]-[^\\\\-])-.|[^\\\\]-(?:\\\\[dD]|\\[:digit:])", Pattern.DOTALL);
 
     /** Options, comments, directors and possessive quantifiers, in a pattern without escapes and bracket expressions. */
     private static final Pattern UNSUPPORTED_SYNTAX =
@@ -210,7 +210,8 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
     private static String translateElement(MatchResult element) {
         if (element.group("members") != null) {
             checkSupported(
-                    !INVALID_RANGE.matcher(element.group("members")).find(), "a range that starts at a class or range");
+                    !INVALID_RANGE.matcher(element.group("members")).find(),
+                    "a range that starts or ends at a class or range");
             return "[" + element.group("negation")
                     + MEMBER.matcher(element.group("members"))
                             .replaceAll(member -> Matcher.quoteReplacement(translateMember(member)))
@@ -232,10 +233,12 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
         };
     }
 
+    /** Returns no nested class: {@link #GROUP_END} and {@link RegexParser} end a class at its first unescaped closing bracket. */
     private static String translateMember(MatchResult member) {
         return switch (member.group()) {
             case "[:word:]" -> "\\w";
-            case "[:digit:]", "\\d" -> "[0-9]";
+            case "[:digit:]", "\\d" -> "0-9";
+            case "\\D" -> "\\x00-\\x2F\\x3A-\\x{10FFFF}";
             case "[:punct:]" -> "\\p{P}\\p{S}";
             case "\\b" -> "\\x08";
             case "[", "]", "&" -> "\\" + member.group();

@@ -60,7 +60,9 @@ final class RegexParser {
             int previousConstraintCount = constraintCount;
             RegexNode operand = readAtom();
             boolean isConditionallyEmpty = constraintCount > previousConstraintCount
-                    && Pattern.matches(unconstrained.substring(atomStart), "");
+                    && Pattern.compile(unconstrained.substring(atomStart), flags)
+                            .matcher("")
+                            .matches();
             RegexNode atom = readQuantifier(operand, isConditionallyEmpty);
             if (!prefix.canMerge(atom)) {
                 return prefix.appendNode(atom.appendNode(readBranch()));
