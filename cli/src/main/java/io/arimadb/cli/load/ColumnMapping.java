@@ -48,12 +48,41 @@ final class ColumnMapping {
                 ignoredNames.add(name);
             }
         }
+        checkPartitionSources(file, schema, sources, ignoredNames);
         List<String> absentNames = IntStream.range(0, tableNames.size())
                 .filter(index -> sources.get(index) == ABSENT)
                 .mapToObj(tableNames::get)
                 .toList();
         reportDifferences(file, schema, absentNames, ignoredNames);
         return sources;
+    }
+
+    /** A directory gives the time only if an option names it, and hides no column that may be misnamed. */
+    private static void checkPartitionSources(
+            SourceFile file, TableSchema schema, List<Integer> sources, List<String> ignoredNames) {
+        RowLayout layout = file.layout();
+        for (int index = 0; index < sources.size(); index++) {
+            int source = sources.get(index);
+            if (source == ABSENT || !layout.isPartitionColumn(source)) {
+                continue;
+            }
+            String name = file.columnNames().get(source);
+            boolean isTime = index == schema.timeColumnIndex();
+            if (isTime && layout.getTimeColumn() == null) {
+                throw new InvalidInputException(
+                        "%s lacks the table's time column \"%s\"; its columns are %s. Name one of them with --time-column, or to take the time from the name of the directory, pass %s",
+                        file.input().getPath(),
+                        name,
+                        layout.getFileColumnNames(),
+                        LoadOptions.formatOption("--time-column", name));
+            }
+            if (!isTime && !ignoredNames.isEmpty() && layout.isUnconfirmedPartitionColumn(source)) {
+                throw new InvalidInputException(
+                        "%s has the table's column \"%s\" only in the name of a directory, and the table lacks its columns %s. To rename them, list the new names with --columns; to ignore them, list the file's columns and then those of all its directories",
+                        file.input().getPath(), name, ignoredNames);
+            }
+            file.noticeConsumer().accept("taking the column \"%s\" from the name of a directory".formatted(name));
+        }
     }
 
     /** A column that is absent while another is ignored is probably misnamed, so that is an error. */

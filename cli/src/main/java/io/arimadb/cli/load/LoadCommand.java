@@ -185,8 +185,14 @@ public final class LoadCommand implements Callable<Integer> {
         };
         return LoadPlan.create(
                 paths,
-                path -> SourceFile.open(
-                        path, options, columnNames, replaceOptions.seriesColumns, existingSchema, noticeConsumer),
+                path -> {
+                    SourceFile file = SourceFile.open(
+                            path, options, columnNames, replaceOptions.seriesColumns, existingSchema, noticeConsumer);
+                    if (replaceOptions.isEnabled()) {
+                        file.checkSecondsBeforeReplacing();
+                    }
+                    return file;
+                },
                 file -> existingSchema != null
                         ? new SchemaInference.Result(existingSchema, null)
                         : SchemaInference.inferSchema(

@@ -298,6 +298,20 @@ final class LoadOptions {
                         types.stream().map(ColumnType::getSqlName).toList(), name));
     }
 
+    /** Returns the names of the columns that the options refer to. */
+    List<String> listColumnNames() {
+        return Stream.of(
+                        Stream.ofNullable(timeColumn),
+                        Stream.ofNullable(getSecondTimeColumn()),
+                        dateColumns.stream(),
+                        filters.stream().map(filter -> filter.replaceFirst("(?s)=.*", "")),
+                        columnTypes.keySet().stream(),
+                        units.keySet().stream(),
+                        occurrences.keySet().stream())
+                .flatMap(names -> names)
+                .toList();
+    }
+
     /** Formats an option for a message, quoted so that it can be pasted into a shell. */
     static String formatOption(String name, String value) {
         return name

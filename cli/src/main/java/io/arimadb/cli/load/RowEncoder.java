@@ -50,6 +50,9 @@ final class RowEncoder {
     /** The numeric columns other than the time and the period, whose sums can reveal a total. */
     private final int[] summedColumns;
 
+    /** Whether the time comes from directories, so that a note has a valid one. A file that declares its types has no notes. */
+    private final boolean checksForNotes;
+
     RowEncoder(SourceFile file, TableSchema schema, List<Integer> seriesColumns) {
         this.file = file;
         this.schema = schema;
@@ -83,6 +86,10 @@ final class RowEncoder {
                     timeParser));
         }
         keyField = fields.get(schema.timeColumnIndex());
+        checksForNotes = schema.hasTimeColumn()
+                && file.layout().dependsOnlyOnPartitions(keyField.source())
+                && file.input().findColumnType(0).isEmpty()
+                && file.options().lastRow != LoadOptions.LastRow.READING;
         String secondName = file.options().getSecondTimeColumn();
         if (secondName != null && (!keyField.type().isTemporal() || keyField.type() == ColumnType.DATE)) {
             throw new InvalidInputException(
@@ -175,6 +182,7 @@ final class RowEncoder {
                 .filter(field -> field.type().isNumeric()
                         && field.source() != ColumnMapping.ABSENT
                         && field.source() != periodColumn
+                        && !file.layout().isPartitionColumn(field.source())
                         && !seriesSources.contains(field.source()))
                 .toList();
     }
@@ -198,8 +206,9 @@ final class RowEncoder {
     }
 
     EncodedPart encodePart(FilePart filePart) {
-        EncodedPart part =
-                file.layout().readCells(filePart).flatMap(this::encodeColumns).orElseGet(() -> encodeRows(filePart));
+        EncodedPart part = checksForNotes
+                ? encodeRows(filePart)
+                : file.layout().readCells(filePart).flatMap(this::encodeColumns).orElseGet(() -> encodeRows(filePart));
         part.checksum = part.rows.computeChecksum();
         return part;
     }
@@ -208,6 +217,17 @@ final class RowEncoder {
         EncodedPart part = new EncodedPart(schema);
         Consumer<Row> keyReader = createKeyReader(createReceiver(part, (row, key) -> encodeRow(row, key, part)));
         filePart.readRows(row -> {
+            if (checksForNotes && row.isNote() && !file.layout().isExcludedByFilters(row)) {
+                part.footer.recordInvalidRow(
+                        row,
+                        file.createCellError(
+                                row,
+                                file.layout().getFileColumnNames().getFirst(),
+                                row.getCell(0),
+                                "the row may be a total or a note, since its time is that of the directory; to skip such rows at the end of a file, pass --last-row total; to store them, pass --last-row reading"),
+                        file.options().lastRow == null ? Footer.Kind.DATA : Footer.Kind.NOTE);
+                return;
+            }
             long rowCount = part.rows.getKeys().getCount();
             try {
                 checkWidth(row);
@@ -393,8 +413,9 @@ final class RowEncoder {
                         .isPresent();
         return isTime
                 && IntStream.range(0, row.cells().size())
-                        .anyMatch(column ->
-                                column != keyField.source() && DecimalSeparator.isNumber(file.getValue(row, column)));
+                        .anyMatch(column -> column != keyField.source()
+                                && !file.layout().isPartitionColumn(column)
+                                && DecimalSeparator.isNumber(file.getValue(row, column)));
     }
 
     private void checkWidth(Row row) {

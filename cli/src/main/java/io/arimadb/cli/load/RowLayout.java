@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class RowLayout {
     static final List<String> DATE_PART_NAMES = List.of("year", "month", "day", "hour", "minute", "second");
     static final String PERIOD_COLUMN = "period";
-    private static final String VALUE_COLUMN = "value";
+    static final String VALUE_COLUMN = "value";
 
     private final Path path;
     private final LoadOptions options;
@@ -176,6 +176,18 @@ final class RowLayout {
         return findFileColumn(column) >= fileColumnNames.size();
     }
 
+    /** Returns whether {@code column} of the converted rows depends only on the names of directories. */
+    boolean dependsOnlyOnPartitions(int column) {
+        return column == 0 && !dateColumns.isEmpty()
+                ? dateColumns.stream().allMatch(source -> source >= fileColumnNames.size())
+                : isPartitionColumn(column);
+    }
+
+    /** Returns whether {@code column} of the converted rows comes from a directory that --columns does not list. */
+    boolean isUnconfirmedPartitionColumn(int column) {
+        return isPartitionColumn(column) && !partitionColumns.areConfirmed();
+    }
+
     boolean isFiltered(int fileColumn) {
         return filters.containsKey(fileColumn);
     }
@@ -214,7 +226,7 @@ final class RowLayout {
     boolean isExcludedHeader(Row row) {
         // The reader drops a repeated header, except one that starts with a byte-order mark.
         if (filters.isEmpty()
-                || !isExcluded(partitionColumns.appendTo(row, fileColumnNames.size()))
+                || !isExcludedByFilters(row)
                 || (row.getCell(0).startsWith("\uFEFF")
                         && IntStream.range(1, fileColumnNames.size())
                                 .allMatch(column -> row.getCell(column).equals(fileColumnNames.get(column))))) {
@@ -224,6 +236,10 @@ final class RowLayout {
         return nameCount >= 2
                 ? !row.resemblesReading()
                 : row.getWidth() == fileColumnNames.size() && !row.hasValues() && row.isNote();
+    }
+
+    boolean isExcludedByFilters(Row fileRow) {
+        return isExcluded(partitionColumns.appendTo(fileRow, fileColumnNames.size()));
     }
 
     private boolean isExcluded(Row row) {

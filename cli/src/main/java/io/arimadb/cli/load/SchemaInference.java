@@ -167,9 +167,6 @@ final class SchemaInference {
     private int resolveTimeColumn() {
         String timeColumn = file.layout().getTimeColumn();
         int timeIndex = timeColumn != null ? file.getColumnIndex(timeColumn) : chooseTimeColumn();
-        if (timeColumn == null && file.layout().isPartitionColumn(timeIndex)) {
-            checkHasNoIntegerTime(timeIndex);
-        }
         if (timeColumn == null
                 && file.options().getSecondTimeColumn() == null
                 && types.get(timeIndex).isTemporal()) {
@@ -179,25 +176,6 @@ final class SchemaInference {
             types.set(timeIndex, inferTimeType(timeIndex));
         }
         return timeIndex;
-    }
-
-    /** An increasing integer beside the date of a partition can be a Unix time, or the id of a series. */
-    private void checkHasNoIntegerTime(int partitionColumn) {
-        findColumn(column -> !file.layout().isPartitionColumn(column) && isIncreasing(column))
-                .filter(_ -> file.options().getSecondTimeColumn() == null)
-                .ifPresent(column -> {
-                    throw file.createValueError(
-                            column,
-                            samples.get(column).getFirst(),
-                            "the time may be these integers or the name of the directory; pass %s or %s"
-                                    .formatted(
-                                            formatOption(
-                                                    "--time-column",
-                                                    file.columnNames().get(column)),
-                                            formatOption(
-                                                    "--time-column",
-                                                    file.columnNames().get(partitionColumn))));
-                });
     }
 
     private ColumnType inferTimeType(int column) {
@@ -267,7 +245,6 @@ final class SchemaInference {
                         column -> types.get(column) == ColumnType.DATE,
                         column -> types.get(column).isTemporal(),
                         column -> ColumnNames.isTimeName(file.columnNames().get(column)) && !isClockTime(column),
-                        this::isTemporalPartition,
                         column -> (column == 0 || hasCalendarName(column))
                                 && (isSerial(column)
                                         || isCompactWeek(column)
@@ -288,11 +265,12 @@ final class SchemaInference {
         return column;
     }
 
-    /** Returns the first column that satisfies the first of {@code rules} that any column satisfies. */
+    /** Returns the first column of the file itself that satisfies the first of {@code rules} that any column satisfies. */
     private Optional<Integer> findColumn(IntPredicate... rules) {
         return Stream.of(rules)
                 .flatMap(rule -> IntStream.range(0, types.size()).filter(rule).boxed())
-                .filter(column -> !seriesColumns.contains(column))
+                .filter(column ->
+                        !seriesColumns.contains(column) && !file.layout().isPartitionColumn(column))
                 .findFirst();
     }
 

@@ -4,6 +4,7 @@ import static io.arimadb.expression.type.TextValues.quoteForMessage;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.InputFile;
@@ -77,15 +78,35 @@ record SourceFile(
         if (headerSize > 0
                 && givenNames.size() == headerSize + partitionColumns.names().size()) {
             names = FileColumnNames.chooseNames(input, givenNames.subList(0, headerSize), List.of(), noticeConsumer);
-            partitionColumns =
-                    new PartitionColumns(givenNames.subList(headerSize, givenNames.size()), partitionColumns.values());
+            partitionColumns = new PartitionColumns(
+                    givenNames.subList(headerSize, givenNames.size()),
+                    partitionColumns.values(),
+                    /* areConfirmed= */ true);
         } else {
             List<String> partitionNames = partitionColumns.names();
             List<String> otherNames = tableNames.stream()
                     .filter(name -> ColumnNames.findIndex(partitionNames, name) < 0)
                     .toList();
             names = FileColumnNames.chooseNames(input, givenNames, List.of(tableNames, otherNames), noticeConsumer);
-            partitionColumns = PartitionColumns.find(path, names);
+            partitionColumns = PartitionColumns.find(
+                    path,
+                    options.unpivotRange == null
+                            ? names
+                            : Stream.concat(names.stream(), Stream.of(RowLayout.PERIOD_COLUMN, RowLayout.VALUE_COLUMN))
+                                    .toList());
+        }
+        if (existingSchema != null) {
+            List<String> usedNames = Stream.of(tableNames, seriesNames, options.listColumnNames())
+                    .flatMap(List::stream)
+                    .map(FileColumnNames::truncateName)
+                    .toList();
+            Predicate<String> isUsed =
+                    name -> ColumnNames.findIndex(usedNames, FileColumnNames.truncateName(name)) >= 0;
+            partitionColumns.names().stream()
+                    .filter(isUsed.negate())
+                    .forEach(name -> noticeConsumer.accept(
+                            "ignoring the partition column \"%s\", which the table does not have".formatted(name)));
+            partitionColumns = partitionColumns.selectColumns(isUsed);
         }
         if (givenNames.isEmpty()) {
             input.checkHeaderNames();
@@ -127,6 +148,32 @@ record SourceFile(
                 noticeConsumer);
         options.units.forEach((name, unit) -> file.units.put(file.getColumnIndex(name), unit));
         return file;
+    }
+
+    /** Refuses detected seconds other than 0, since the rows to replace can have been loaded without them, and would then remain. */
+    void checkSecondsBeforeReplacing() {
+        List<String> dateNames = layout.getDateColumnNames();
+        if (isNewTable || !options.dateColumns.isEmpty() || dateNames.size() < RowLayout.DATE_PART_NAMES.size()) {
+            return;
+        }
+        int column = layout.getFileColumnNames().indexOf(dateNames.getLast());
+        input.visitParts(part -> {
+            part.readRows(row -> {
+                if (!row.isNote() && !CharMatcher.anyOf("0.,").matchesAllOf(row.getCell(column))) {
+                    throw createCellError(
+                            row,
+                            dateNames.getLast(),
+                            row.getCell(column),
+                            "the times of the rows to replace may lack these seconds; if they have them, pass %s; otherwise, pass %s"
+                                    .formatted(
+                                            LoadOptions.formatOption("--date-columns", String.join(",", dateNames)),
+                                            LoadOptions.formatOption(
+                                                    "--date-columns",
+                                                    String.join(",", dateNames.subList(0, dateNames.size() - 1)))));
+                }
+            });
+            return true;
+        });
     }
 
     List<Row> sample() {

@@ -61,7 +61,7 @@ final class TimeColumnCheck {
         check.checkPeriodColumns();
         Optional<RepeatedTimes> repeats = RepeatedTimes.find(sample);
         if (!check.file.isNewTable()) {
-            check.checkAppendedMidnights(sample, encoder.getSeriesSources().size());
+            check.checkAppendedMidnights(sample, encoder.getSeriesSources());
         }
         repeats.ifPresent(
                 times -> check.reportRepeats(times, !encoder.getSeriesSources().isEmpty()));
@@ -131,8 +131,12 @@ final class TimeColumnCheck {
     }
 
     /** Refuses to append only midnights to a timestamp column if another column than the reading and the series may hold their times of day. */
-    private void checkAppendedMidnights(KeySample sample, int seriesColumnCount) {
-        if (!isDaily || timeType == ColumnType.DATE || names.size() - seriesColumnCount <= 2 || isTimeColumnChosen()) {
+    private void checkAppendedMidnights(KeySample sample, List<Integer> seriesColumns) {
+        long columnCount = IntStream.range(0, names.size())
+                .filter(column ->
+                        !seriesColumns.contains(column) && !file.layout().isPartitionColumn(column))
+                .count();
+        if (!isDaily || timeType == ColumnType.DATE || columnCount <= 2 || isTimeColumnChosen()) {
             return;
         }
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
@@ -155,6 +159,7 @@ final class TimeColumnCheck {
         List<String> dateNames = new ArrayList<>(file.layout().getDateColumnNames());
         if (!isDaily
                 || column == timeColumn
+                || file.layout().isPartitionColumn(column)
                 || isTimeColumnChosen()
                 || !(dateNames.isEmpty() || dateNames.size() == 3)
                 || !(sample.getGroups().size() <= 1 || (isHour && !dateNames.isEmpty()))) {

@@ -44,7 +44,7 @@ class PartitionedFilesTest {
 
     @Test
     void partitionCanBeTheTime() throws Exception {
-        LoadedFile file = loadIntoNewTable(writeFile("dt=2024-01-31", "meter,v\nA,2.5\n"));
+        LoadedFile file = loadIntoNewTable(writeFile("dt=2024-01-31", "meter,v\nA,2.5\n"), "--time-column=dt");
 
         assertThat(file.schema().getTimeColumn()).isEqualTo(new Column("dt", ColumnType.DATE));
         assertThat(loadIntoNewTable(writeFile("year=2024/month=2", "day,v\n3,2.5\n"), "--date-columns=year,month,day")
@@ -52,12 +52,67 @@ class PartitionedFilesTest {
                 .containsExactly("2024-02-03|2.5");
     }
 
-    @Test
-    void refusesIncreasingIntegersBesideTheDateOfAPartition() throws Exception {
-        Path file = writeFile("date=2024-01-31", "epoch,v\n1706659200,2.5\n1706661000,2.5\n");
+    @ParameterizedTest
+    @CsvSource({"day,20240101,20240101", "epoch,1706659200,1706661000"})
+    void partitionIsNeverTheDefaultTime(String name, String firstTime, String secondTime) throws Exception {
+        Path file =
+                writeFile("date=2024-01-31", "%s,meter,v\n%s,A,2.5\n%s,B,3.5\n".formatted(name, firstTime, secondTime));
 
-        assertThatThrownBy(() -> loadIntoNewTable(file))
-                .hasMessageContaining("--time-column epoch or --time-column date");
+        assertThat(loadIntoNewTable(file).schema().getTimeColumn().name()).isEqualTo(name);
+        assertThatThrownBy(() -> loadIntoNewTable(writeFile("date=2024-01-31", "meter,v\nA,2.5\n")))
+                .hasMessageContaining("name it with --time-column");
+    }
+
+    @Test
+    void partitionHidesNoMisnamedColumn() throws Exception {
+        Path misnamedTime = writeFile("ts=2", "reading_time,v,meter\n1,2.5,7\n");
+        Path misnamedMeter = writeFile("meter=7", "ts,v,id\n1,2.5,8\n");
+
+        assertThatThrownBy(() -> loadIntoTable(SCHEMA, misnamedTime)).hasMessageContaining("pass --time-column ts");
+        assertThat(loadIntoTable(SCHEMA, misnamedTime, "--time-column=ts").rows())
+                .containsExactly("2|2.5|7");
+        assertThatThrownBy(() -> loadIntoTable(SCHEMA, misnamedMeter)).hasMessageContainingAll("[id]", "--columns");
+        assertThat(LoadedFile.loadFiles(
+                                SCHEMA, List.of(), List.of(), List.of("ts", "v", "id", "meter"), List.of(misnamedMeter))
+                        .rows())
+                .containsExactly("1|2.5|7");
+    }
+
+    @Test
+    void refusesNotesThatHaveTheTimeOfTheirPartition() throws Exception {
+        Path file = writeFile("dt=2024-01-31", "meter,v\nA,1.5\nB,2.5\nTotal,4\nSource: EMS,\n");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--time-column=dt"))
+                .hasMessageContainingAll("Total", "--last-row total");
+        assertThat(loadIntoNewTable(file, "--time-column=dt", "--last-row=total")
+                        .rows())
+                .containsExactly("A|1.5|2024-01-31", "B|2.5|2024-01-31");
+        assertThat(loadIntoNewTable(file, "--time-column=dt", "--last-row=reading")
+                        .rows())
+                .hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"year=2024", "meter=7"})
+    void partitionChangesNeitherTheLayoutNorTheFooter(String directories) throws Exception {
+        TableSchema schema = new TableSchema(
+                List.of(
+                        new Column("ts", ColumnType.TIMESTAMP),
+                        new Column("v", ColumnType.DOUBLE_PRECISION),
+                        new Column("meter", ColumnType.TEXT),
+                        new Column("site", ColumnType.TEXT)),
+                0);
+
+        assertThat(loadIntoTable(schema, writeFile(directories, "ts,v\n2024-01-01,1.5\n2024-01-02,2.5\n"))
+                        .rows())
+                .hasSize(2);
+        assertThat(loadIntoTable(
+                                schema,
+                                writeFile(
+                                        directories,
+                                        "site,ts,v\nA,2024-01-01 01:00,1.5\nA,2024-01-01 02:00,2.5\nExported:,2024-02-01 10:00\n"))
+                        .rows())
+                .hasSize(2);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -248,6 +249,31 @@ class TimeLayoutTest {
         Path file = Files.writeString(directory.resolve("last.csv"), "day,h1,h2,h3,h4,h2X\n2024-01-31,0,1,2,3,\n");
 
         loadIntoNewTable(file, "--unpivot=h1..h2X", "--period-minutes=60").assertIsSeries("2024-01-31T00:00", 60, 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.m.,p.m.", "early,late"})
+    void periodsOfWholeDayCanHaveDifferentWords(String firstSuffix, String secondSuffix) throws Exception {
+        List<String> names = IntStream.rangeClosed(1, 24)
+                .mapToObj(hour -> ((hour - 1) % 12 + 1) + " " + (hour % 24 < 12 ? firstSuffix : secondSuffix))
+                .toList();
+        Path file = writeFile("day," + String.join(",", names)
+                + IntStream.range(0, 24).mapToObj(hour -> "," + hour).collect(joining("", "\n2024-01-31", "\n")));
+
+        loadIntoNewTable(file, "--unpivot=" + names.getFirst() + ".." + names.getLast(), "--period-minutes=60")
+                .assertIsSeries("2024-01-31T00:00", 60, 24);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"H3.1", "H3 bis", "H3 (DST)"})
+    void columnOfTheRepeatedHourCanHaveAnyName(String name) throws Exception {
+        Path file = writeFile(IntStream.rangeClosed(1, 24)
+                        .mapToObj(hour -> hour == 3 ? ",H3," + name : ",H" + hour)
+                        .collect(joining("", "day", ""))
+                + IntStream.range(0, 25).mapToObj(hour -> "," + hour).collect(joining("", "\n2024-10-27", "\n")));
+
+        loadIntoNewTable(file, "--unpivot=H1..H24", "--period-minutes=60", "--time-zone=Europe/Berlin")
+                .assertIsSeries("2024-10-26T22:00", 60, 25);
     }
 
     @Test

@@ -266,6 +266,22 @@ class LoadCommandTest {
     }
 
     @Test
+    void replaceRefusesDetectedSecondsThatStoredTimesMayLack() throws Exception {
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate("CREATE TABLE load_seconds (ts timestamp PRIMARY KEY, mw float8)");
+            client.executeUpdate("INSERT INTO load_seconds VALUES ('2024-01-01 00:05', 1)");
+        }
+        String header = "Year,Month,Day,Hour,Minute,Second,mw\n";
+        String arguments = "--table load_seconds --replace";
+        String option = "--date-columns Year,Month,Day,Hour,Minute";
+        loadFiles(arguments, header + "2024,1,1,0,5,0,2\n").checkSuccess();
+
+        assertRefusal(loadFiles(arguments, header + "2024,1,1,0,5,7,3\n"), "otherwise, pass " + option);
+        loadFiles(arguments + " " + option, header + "2024,1,1,0,5,7,4\n").checkSuccess();
+        assertThat(readValues("load_seconds")).containsExactly(4.0);
+    }
+
+    @Test
     void replaceKeepsAbsentNotNullColumn() throws Exception {
         try (Client client = new Client(cluster.connect())) {
             client.executeUpdate(

@@ -12,11 +12,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** The columns of a partitioned data set that are only in the names of a file's directories, as in meter=7/part-0.parquet. They follow the file's columns. */
-public record PartitionColumns(List<String> names, List<String> values) {
+/**
+ * The columns of a partitioned data set that are only in the names of a file's directories, as in meter=7/part-0.parquet. They follow the file's columns.
+ *
+ * @param areConfirmed whether --columns lists them
+ */
+public record PartitionColumns(List<String> names, List<String> values, boolean areConfirmed) {
     private static final Pattern DIRECTORY_NAME = Pattern.compile("(?<name>[^=]+)=(?<value>.*)", Pattern.DOTALL);
     private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})+");
     private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
@@ -37,7 +43,18 @@ public record PartitionColumns(List<String> names, List<String> values) {
                 values.addFirst(matcher.group("value").equals(NULL_VALUE) ? "" : decodeEscapes(matcher.group("value")));
             }
         }
-        return new PartitionColumns(names, values);
+        return new PartitionColumns(names, values, /* areConfirmed= */ false);
+    }
+
+    public PartitionColumns selectColumns(Predicate<String> nameFilter) {
+        List<String> selectedNames = names.stream().filter(nameFilter).toList();
+        return new PartitionColumns(
+                selectedNames,
+                IntStream.range(0, names.size())
+                        .filter(index -> selectedNames.contains(names.get(index)))
+                        .mapToObj(values::get)
+                        .toList(),
+                areConfirmed);
     }
 
     /** Returns the first {@code columnCount} cells of {@code row}, and then the values. */

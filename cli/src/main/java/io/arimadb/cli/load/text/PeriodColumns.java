@@ -71,13 +71,17 @@ public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
 
     /**
      * Returns one of {@code names} that shows other columns between the periods, as in h1, flag1, h2: its words differ from those of a name before it and
-     * one after it, or the periods are numbered and it is one too many.
+     * one after it, or the periods are numbered and it is one too many. If there are as many names as a day has periods, the words must alternate throughout.
      */
     public static Optional<String> findInterleavedName(List<String> names, int periodMinutes) {
         List<String> words = names.stream()
                 .map(name -> Ascii.toLowerCase(NON_WORD.matcher(name).replaceAll("")))
                 .toList();
-        for (int index = 1; index < names.size(); index++) {
+        int extraMinutes = names.size() * periodMinutes - MINUTES_PER_DAY;
+        boolean comparesWords = Math.abs(extraMinutes) > 60
+                || IntStream.range(2, words.size())
+                        .allMatch(index -> words.get(index).equals(words.get(index - 2)));
+        for (int index = 1; comparesWords && index < names.size(); index++) {
             String previousWords = words.get(index - 1);
             if (!words.get(index).equals(previousWords) && words.lastIndexOf(previousWords) > index) {
                 return Optional.of(names.get(index));
@@ -89,8 +93,10 @@ public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
             Optional<Integer> numberedCount = PeriodLabel.find(names.getFirst())
                     .flatMap(
                             first -> PeriodLabel.find(names.getLast()).map(last -> last.number() - first.number() + 1));
-            return unnumberedName.filter(
-                    _ -> numberedCount.filter(count -> count < names.size()).isPresent());
+            int repeatedCount = extraMinutes == 60 ? 60 / periodMinutes : 0;
+            return unnumberedName.filter(_ -> numberedCount
+                    .filter(count -> count + repeatedCount < names.size())
+                    .isPresent());
         }
         Set<Integer> numbers = new HashSet<>();
         List<String> repeatedNames = new ArrayList<>();
