@@ -722,7 +722,7 @@ final class BlockTransaction implements Transaction {
                     // A subquery of the action may have flushed the buffer, whose rows the edit has not seen.
                     List<TableStatement> flushed = List.copyOf(statements.subList(statementCount, statements.size()));
                     statements.subList(statementCount, statements.size()).clear();
-                    List<WrittenBlock> keptBlocks = edit.getRewriter().finishBlocks();
+                    List<WrittenBlock> keptBlocks = edit.getRewriter().finishBlocks(memory.isNearLimit());
                     KeyRangeSet deletedKeys = edit.getRewriter().getDeletedKeys();
                     if (!deletedKeys.isEmpty()) {
                         addDeletes(

@@ -11,8 +11,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class LargeKeyMatcher implements AutoCloseable {
 
     /** The selected rows that have the current hash, but other values than the stored row that has passed them. */
     private final Map<List<@Nullable Object>, Deque<Selection>> skippedRowsByValues = new HashMap<>();
+
+    /** The values of the stored rows that have the current hash. */
+    private final Set<List<@Nullable Object>> storedValues = new HashSet<>();
 
     private long currentHash;
     private @Nullable RowBatch selectedBatch;
@@ -72,9 +77,10 @@ final class LargeKeyMatcher implements AutoCloseable {
                     Blocking.checkInterrupted();
                     matchCount += editBatch(rows, selected);
                 }
+                finishHash(selected);
             }
         }
-        checkState(matchCount > 0, "table %s lacks the selected rows of key %s", edit.getTable(), key);
+        checkSelectionIsStored(selectedBatch == null);
         edit.countRemovedRows(matchCount);
     }
 
@@ -113,16 +119,17 @@ final class LargeKeyMatcher implements AutoCloseable {
     /** Equal rows are interchangeable, so each stored row takes one selection of its {@code values}, if one is left. */
     private @Nullable Selection takeMatch(long hash, List<@Nullable Object> values, RowCursor selected) {
         if (hash != currentHash) {
-            skippedRowsByValues.clear();
+            finishHash(selected);
             currentHash = hash;
         }
+        storedValues.add(values);
         Deque<Selection> skippedRows = skippedRowsByValues.isEmpty() ? null : skippedRowsByValues.get(values);
         if (skippedRows != null && !skippedRows.isEmpty()) {
             return skippedRows.remove();
         }
         while (selectedBatch != null && selectedBatch.getLong(0, selectedIndex) <= hash) {
-            List<@Nullable Object> selectedValues =
-                    selectedBatch.getLong(0, selectedIndex) == hash ? getValues(selectedBatch, selectedIndex) : null;
+            checkSelectionIsStored(selectedBatch.getLong(0, selectedIndex) == hash);
+            List<@Nullable Object> selectedValues = getValues(selectedBatch, selectedIndex);
             Selection selection = new Selection(selectedNewRows, selectedIndex++);
             if (selectedIndex == selectedBatch.getRowCount()) {
                 readSelectedBatch(selected);
@@ -130,13 +137,30 @@ final class LargeKeyMatcher implements AutoCloseable {
             if (values.equals(selectedValues)) {
                 return selection;
             }
-            if (selectedValues != null) {
-                skippedRowsByValues
-                        .computeIfAbsent(selectedValues, _ -> new ArrayDeque<>())
-                        .add(selection);
-            }
+            skippedRowsByValues
+                    .computeIfAbsent(selectedValues, _ -> new ArrayDeque<>())
+                    .add(selection);
         }
         return null;
+    }
+
+    /** Discards the remaining selections of {@link #currentHash}. A join can select a row several times, but each must equal a stored row. */
+    private void finishHash(RowCursor selected) {
+        checkSelectionIsStored(storedValues.containsAll(skippedRowsByValues.keySet()));
+        while (!storedValues.isEmpty()
+                && selectedBatch != null
+                && selectedBatch.getLong(0, selectedIndex) == currentHash) {
+            checkSelectionIsStored(storedValues.contains(getValues(selectedBatch, selectedIndex++)));
+            if (selectedIndex == selectedBatch.getRowCount()) {
+                readSelectedBatch(selected);
+            }
+        }
+        skippedRowsByValues.clear();
+        storedValues.clear();
+    }
+
+    private void checkSelectionIsStored(boolean isStored) {
+        checkState(isStored, "table %s lacks a selected row of key %s", edit.getTable(), key);
     }
 
     private void readSelectedBatch(RowCursor selected) {

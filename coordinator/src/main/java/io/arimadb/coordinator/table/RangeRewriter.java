@@ -89,10 +89,15 @@ final class RangeRewriter implements AutoCloseable {
         return new KeyRangeSet(deletedRanges);
     }
 
-    /** Waits for the blocks with the rows that have a deleted key and must stay. */
-    List<WrittenBlock> finishBlocks() {
+    /**
+     * Waits for the blocks with the rows that have a deleted key and must stay.
+     *
+     * @param isNearMemoryLimit whether the transaction needs few tombstones, so that runs with no row between them are joined across series
+     */
+    List<WrittenBlock> finishBlocks(boolean isNearMemoryLimit) {
         // Each series of a lookup table is one row, and has no future times.
-        pendingRuns.forEach(runs -> addTombstones(table.schema().hasTimeColumn() ? runs : joinRuns(runs, 0, true)));
+        boolean joinsSeries = isNearMemoryLimit || !table.schema().hasTimeColumn();
+        pendingRuns.forEach(runs -> addTombstones(joinsSeries ? joinRuns(runs, 0, /* joinsSeries= */ true) : runs));
         pendingRuns.clear();
         return keptRows.finishBlocks();
     }

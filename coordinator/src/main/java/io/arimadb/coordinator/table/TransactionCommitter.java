@@ -31,7 +31,11 @@ record TransactionCommitter(
 
     /** Commits unless a removal or a unique key conflicts with a concurrent write. A refused commit leaves the transaction open. */
     void commitCheckedStatements(List<TableStatement> statements) {
-        boolean hasLargeDeletion = statements.stream().anyMatch(TransactionMemory::isLargeDeletion);
+        boolean hasLargeDeletion = statements.stream().anyMatch(TransactionMemory::isPackedDeletion)
+                && statements.stream()
+                                .mapToLong(TableStatement::getSerializedSize)
+                                .sum()
+                        > CatalogRestore.FRAGMENT_BYTES;
         if (hasLargeDeletion) {
             // A staged commit cannot be sent again.
             var _ = advanceChecks(catalog.getLocalState(), statements, _ -> true);

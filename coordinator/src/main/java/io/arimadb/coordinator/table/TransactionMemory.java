@@ -18,9 +18,6 @@ final class TransactionMemory implements AutoCloseable {
     /** A packed range takes as much heap as another, so it counts as twice this many bytes even if it has fewer. */
     private static final long MIN_BYTES_PER_KEY_STEP = 6;
 
-    /** Statements of fewer ranges count towards the limit of one record. */
-    private static final int MAX_UNSTAGED_RANGE_COUNT = 2048;
-
     /** Small transactions never queue. */
     private static final long MAX_UNRESERVED_BYTES = 4 << 10;
 
@@ -29,9 +26,11 @@ final class TransactionMemory implements AutoCloseable {
     private final MemoryBudget.Reservation statementBytes;
     private final MemoryBudget.Reservation copyBytes;
     private final MemoryBudget.Reservation seriesBytes;
+    private final long maxShareBytes;
     private long copiedBytes;
 
     TransactionMemory(MemoryBudget budget, UserIdentity user) {
+        maxShareBytes = budget.getMaxShareBytes();
         statementBytes = budget.openReservation(user, "the statements of a transaction");
         seriesBytes = budget.openReservation(user, "the series of new tables");
         copyBytes = budget.openReservation(user, "the rows of savepoints");
@@ -42,7 +41,7 @@ final class TransactionMemory implements AutoCloseable {
         Iterable<TableStatement> allStatements = Iterables.concat(statements, added);
         long recordBytes = sumRecordBytes(allStatements);
         if (recordBytes > Catalog.MAX_RECORD_BYTES
-                && sumRecordBytes(Iterables.filter(allStatements, statement -> !isLargeDeletion(statement)))
+                && sumRecordBytes(Iterables.filter(allStatements, statement -> !isPackedDeletion(statement)))
                         > Catalog.MAX_RECORD_BYTES) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -54,9 +53,14 @@ final class TransactionMemory implements AutoCloseable {
         }
     }
 
-    /** Returns whether {@code statement} deletes so many ranges that its commit may be logged in fragments. */
-    static boolean isLargeDeletion(TableStatement statement) {
-        return statement.getDeletedKeyStepsCount() > 2 * MAX_UNSTAGED_RANGE_COUNT;
+    /** Returns whether {@code statement} deletes several ranges, so that its commit may be logged in fragments. */
+    static boolean isPackedDeletion(TableStatement statement) {
+        return statement.getDeletedKeyStepsCount() > 0;
+    }
+
+    /** Returns whether the statements have reserved more than half of the memory that their user can have. */
+    boolean isNearLimit() {
+        return statementBytes.getByteCount() > maxShareBytes / 2;
     }
 
     /** Reserves for the dictionaries of the tables that the transaction creates, and their copies in its statements and previews. */

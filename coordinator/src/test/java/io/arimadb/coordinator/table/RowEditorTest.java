@@ -1,14 +1,19 @@
 package io.arimadb.coordinator.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.TombstoneSelector;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -85,6 +90,86 @@ class RowEditorTest {
 
             assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
                     .isOne();
+        }
+    }
+
+    /** The deletions from the other table leave room in the record for one deletion from 2,000 series. */
+    @Test
+    void tombstonesOfSmallStatementsMayExceedOneRecord() throws IOException {
+        String otherName = "other".repeat(12);
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(cluster, 2000, 2000, new long[] {0, 1, 2, 3});
+            TestTables.runTransaction(
+                    cluster, transaction -> transaction.createTable(otherName, new TableSchema(SCHEMA.columns(), 1)));
+            long firstKey = 1L << 40;
+            int statementBytes = TableStatements.deleteRange(
+                            cluster.catalog.read().getTable(otherName), new KeyRange(firstKey, firstKey))
+                    .getSerializedSize();
+            KeyRangeSet otherKeys = KeyRangeSet.ofKeys(LongStream.iterate(firstKey, key -> key + 2)
+                    .limit((Catalog.MAX_RECORD_BYTES - 30_000) / statementBytes));
+
+            TestTables.runTransaction(cluster, transaction -> {
+                transaction.deleteRanges(otherName, otherKeys);
+                deleteEachTime(transaction, 3, 2000);
+                insertRow(cluster, 7, 4);
+            });
+
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isEqualTo(2001);
+        }
+    }
+
+    /** The exact tombstones of 60 statements would need 14 MB, and the user's share is 11 MB. */
+    @Test
+    void transactionNearItsMemoryLimitJoinsAdjacentSeries() throws IOException {
+        long[] meters = LongStream.range(0, 2000).toArray();
+        RowBatch rows = RowBatch.ofLongs(meters, new long[meters.length]);
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+                ReplicatedTables tables = new ReplicatedTables(
+                        cluster.catalog, cluster.client, cluster.policy, new MemoryBudget(16 << 20))) {
+            createTableOfWholeSeries(cluster, meters.length, meters.length, new long[] {0});
+            insertRow(cluster, 1000, 1);
+
+            try (Transaction transaction = tables.begin(UserIdentity.FIRST_ADMINISTRATOR)) {
+                for (int index = 0; index < 60; index++) {
+                    deleteEachTime(transaction, 1, meters.length);
+                    transaction.append("t", rows);
+                }
+                transaction.commit();
+            }
+
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isEqualTo(meters.length + 1);
+        }
+    }
+
+    /** All rows have one key, and exceed a batch. */
+    @Test
+    void selectedRowOfALargeKeyMustBeStored() throws IOException {
+        int rowCount = 300_000;
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            TestTables.runTransaction(cluster, transaction -> {
+                transaction.createTable("t", new TableSchema(SCHEMA.columns(), 1));
+                transaction.append(
+                        "t", RowBatch.ofLongs(LongStream.range(0, rowCount).toArray(), new long[rowCount]));
+            });
+
+            try (Transaction transaction = cluster.begin();
+                    RowEditor editor = transaction.startUpdate("t", /* addsRows= */ false, /* hasOldValues= */ true)) {
+                editor.addRows(
+                        RowBatch.ofLongs(LongStream.rangeClosed(1, rowCount).toArray(), new long[rowCount]));
+
+                assertThatIllegalStateException()
+                        .isThrownBy(() -> transaction.runOnOneSnapshot(editor::applyChanges))
+                        .withMessageContaining("lacks a selected row of key 0");
+            }
+        }
+    }
+
+    private static void deleteEachTime(Transaction transaction, int timeCount, long expectedRowCount) {
+        for (long time = 0; time < timeCount; time++) {
+            assertThat(transaction.deleteTimes("t", List.of(new TimeRange(time, time))))
+                    .isEqualTo(expectedRowCount);
         }
     }
 
