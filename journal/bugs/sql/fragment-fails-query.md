@@ -18,3 +18,5 @@ With or without fragments, `WHERE $1 <> 0 AND ts > 10 / $1` failed for 0, since 
 **Tests.** `PushdownEquivalenceTest` and `FragmentMemoryTest`. Of the latter's two queries that a worker refuses, one now gives its result, and the other fails at the coordinator's limit.
 
 **Cost.** A real data error in such a query is reported only when the coordinator reaches it too, which takes long on a very large table. A join of 20 million rows with a filter took 0.28 s against 0.32 s.
+
+The fallback hides a worker's task-limit error from the client, so `TaskMemoryTest` checks its message. `PushdownEquivalenceTest` checks the fallback after `54000`, for a query and an `INSERT`.

@@ -56,3 +56,6 @@ outer rows of a subquery in memory. A query of 40 guarded subqueries took twice 
 **Narrowed later.** In the second form, a plain subquery in FROM or WITH computes its columns under `TRY`, and the outer query raises the error where it reads one (`DeferredColumns`). That is skipped
 if the statement has a subquery in an expression, where DuckDB would no longer match such a column with its grouping key. A query with a computed column in FROM is now translated twice, and runs twice for a real error.
 `GuardedEvaluationTest.outerQueryGuardsAColumnOfItsFromItem` shows it.
+
+**Still open.** A column that holds intervals or a record is not deferred, as a model found by comparing with PostgreSQL. The manual lists the exception, and
+`GuardedEvaluationTest.outerQueryGuardsAnIntervalColumnOfItsFromItem` is expected to fail.

@@ -234,7 +234,8 @@ class PushdownEquivalenceTest extends SqlTestBase {
             strings = {
                 "SELECT ts FROM t JOIN u ON meter_id = device::int WHERE array_position(ARRAY[device], 'unknown') IS NULL",
                 "SELECT sum(device::int) FROM t GROUP BY ts, device HAVING device ~ '^[0-9]+$'",
-                "SELECT ts FROM (SELECT ts, sum(device::int) FROM t GROUP BY ts) AS sums WHERE ts % 1000 <> 0"
+                "SELECT ts FROM (SELECT ts, sum(device::int) FROM t GROUP BY ts) AS sums WHERE ts % 1000 <> 0",
+                "SELECT ts FROM t JOIN u ON meter_id = ts % 10 WHERE length(repeat('x', 20000) || ts) > 0 AND device <> 'unknown'"
             })
     void coordinatorComputesAQueryThatFailsOnlyOnTheWorkers(String query) throws SQLException {
         createDevices();

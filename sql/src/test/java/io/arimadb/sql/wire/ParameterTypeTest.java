@@ -1,6 +1,7 @@
 package io.arimadb.sql.wire;
 
 import static io.arimadb.sql.wire.WireClient.encodeMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -8,6 +9,7 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.SqlTestBase;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,10 +55,25 @@ class ParameterTypeTest extends SqlTestBase {
         INSERT INTO t (day, price, ts) SELECT *, $1, now() FROM u                   | NUMERIC
         INSERT INTO u SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM u WHERE ts = $1)    | DATE
         INSERT INTO t WITH days AS (TABLE u) SELECT $1, ts FROM days                | TIMESTAMPTZ
+        INSERT INTO t (ts, day) SELECT $1, $1::timestamptz::date                    | TIMESTAMPTZ
         INSERT INTO u SELECT $1::timestamp                                          | TIMESTAMP
         """)
     void parameterThatAQueryInsertsHasTheTypeOfItsColumn(String sql, PgType expectedType) throws Exception {
         assertThat(describeParameter(sql)).isEqualTo(expectedType);
+    }
+
+    @Test
+    void refusesAParameterWhoseTargetColumnsHaveDifferentTypes() throws Exception {
+        execute("CREATE TABLE periods (ts timestamp, end_time timestamp)");
+        assertThat(describeParameter("INSERT INTO periods SELECT $1, $1")).isEqualTo(PgType.TIMESTAMP);
+
+        try (WireClient client = WireClient.openSession()) {
+            client.sendBytes(
+                    encodeMessage('P', "", "INSERT INTO t (day, ts) SELECT $1, $1", (short) 0), encodeMessage('S'));
+            var response = client.readMessage();
+            assertThat(response.getSummary()).isEqualTo("E:42P08");
+            assertThat(new String(response.payload(), UTF_8)).contains("for parameter $1,");
+        }
     }
 
     private static PgType describeParameter(String sql) throws Exception {

@@ -245,4 +245,11 @@ class GuardedEvaluationTest {
         guardsAClause(
                 "SELECT sum(CASE WHEN n > (SELECT 0) THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
     }
+
+    @Test
+    @ExpectedToFail(value = "a guard does not reach an interval column in FROM", withExceptions = AssertionError.class)
+    void outerQueryGuardsAnIntervalColumnOfItsFromItem() {
+        guardsAClause(
+                "SELECT count(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, interval '1 hour' / n AS q FROM operands) quotients");
+    }
 }

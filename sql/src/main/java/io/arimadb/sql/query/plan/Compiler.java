@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -93,13 +94,25 @@ final class Compiler implements Environment {
             long keptBytes = memory.getKeptBytes();
             Node copy = query.copyTree();
             // The compilation reports an error.
-            var _ = tryCompile(() -> {
+            Optional<SetMultimap<Integer, PgType>> assignments = tryCompile(() -> {
                 Analyzer.resolveQuery(copy, compiler, /* pushesDown= */ false);
                 return QueryTranslator.translateAssignments(copy, targetTypes, compiler);
             });
             memory.addBytes(keptBytes - memory.getKeptBytes());
+            assignments.ifPresent(Compiler::checkConsistentTypes);
         }
         return compiler.parameterTypes;
+    }
+
+    private static void checkConsistentTypes(SetMultimap<Integer, PgType> typesByParameter) {
+        for (int number : typesByParameter.keySet()) {
+            if (typesByParameter.get(number).size() > 1) {
+                throw new ArimadbException(
+                        ErrorCode.AMBIGUOUS_PARAMETER,
+                        "inconsistent types deduced for parameter $%d, whose target columns have different types; cast it, or use one parameter for each column"
+                                .formatted(number));
+            }
+        }
     }
 
     StatementScope getScope() {

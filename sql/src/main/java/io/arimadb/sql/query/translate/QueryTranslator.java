@@ -3,7 +3,9 @@ package io.arimadb.sql.query.translate;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.bound.BoundExpression;
@@ -39,15 +41,21 @@ public final class QueryTranslator {
         return new Translation(displayed.sql(), describeResult(query));
     }
 
-    /** Returns the SQL of {@code statement} in which a result column that is an untyped parameter has its element of {@code targetTypes}. */
-    public static String translateAssignments(Node statement, List<PgType> targetTypes, Environment environment) {
-        return translateQuery(statement, Scope.createRoot(environment))
-                .convertColumns((column, index) -> column.tree() instanceof BoundExpression.Parameter
-                                && column.isUntyped()
-                                && index < targetTypes.size()
-                        ? CastTranslator.castValue(column, SqlType.of(targetTypes.get(index)))
-                        : column)
-                .sql();
+    /** Gives each result column that is an untyped parameter its element of {@code targetTypes}. Returns those types by parameter number. */
+    public static SetMultimap<Integer, PgType> translateAssignments(
+            Node statement, List<PgType> targetTypes, Environment environment) {
+        SetMultimap<Integer, PgType> typesByParameter = LinkedHashMultimap.create();
+        var _ = translateQuery(statement, Scope.createRoot(environment)).convertColumns((column, index) -> {
+            if (column.tree() instanceof BoundExpression.Parameter parameter
+                    && column.isUntyped()
+                    && index < targetTypes.size()) {
+                int number = Integer.parseInt(parameter.name().substring(Literals.PARAMETER_PREFIX.length()));
+                typesByParameter.put(number, targetTypes.get(index));
+                return CastTranslator.castValue(column, SqlType.of(targetTypes.get(index)));
+            }
+            return column;
+        });
+        return typesByParameter;
     }
 
     private static List<ResultColumn> describeResult(Query query) {

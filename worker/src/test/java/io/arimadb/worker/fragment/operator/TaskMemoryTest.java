@@ -24,7 +24,8 @@ class TaskMemoryTest {
             }
 
             assertThatThrownBy(() -> memory.addBytes(MIB))
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+                    .hasMessageContaining("90 MiB, which is the limit for one task in a worker's memory budget");
         }
         assertThat(budget.getReservedBytes()).isZero();
     }
