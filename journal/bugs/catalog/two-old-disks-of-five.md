@@ -31,3 +31,5 @@ The inode number was rejected on paper, since a restore often gets the same one 
 The two machines then hold exactly what they would hold had the commit never been made and both merely restarted. *Progress* is promised in that state, since a majority of coordinators and `replication_factor`
 workers run, and so is P8's restart without a zone. So no rule can keep both them and the commit. Quorums that share two machines would keep the commit, and stop three machines whenever one restarts while another is down.
 A hypervisor's generation id was not tried. `WitnessedCommitTest.oldDisksOfACoordinatorAndOfTheWitnessLoseNoCommit` is expected to fail.
+
+The fix's tester showed that files which 0.6.0 wrote are not detected as copies, since they record no creation time. That lost a commit only when another machine had been down since before the upgrade.
