@@ -34,6 +34,10 @@ With both changes, the reference cluster took 100 s on slower hosts. Its thread 
 The next run took 72 s. I had taken an unordered scan to follow the order of writing, but it sorts a commit's blocks by key, so the calls still went to one group at a time. The window then took all optional memory, so
 the scan resumed with pages of a sixteenth of their size, and most thread dumps were waiting for it. The blocks are now really shuffled, and the window leaves a fifth of the optional memory free.
 
+The last run took **43 s, so the goal is missed.** It had twelve orders for each meter, where the two before had one. Of 16 thread dumps of the session, five were in the first scan of the models (13 s, nearly all waiting for a page),
+three waited for the second scan, three for a task's result, and five computed: holders, tasks, times and rows. So the two scans of the small blocks and the one thread still stand in the way. Finding the source table
+without the first scan is the next step.
+
 ## Measurements
 
 Three successive runs, before the last three changes, on six one-core workers of one machine, whose load was four to five times its cores. It has neither the round trips nor the placement of a cluster. The sums of the forecasts were equal.
