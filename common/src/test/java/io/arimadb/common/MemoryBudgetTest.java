@@ -10,12 +10,23 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
     private static final long MIB = 1 << 20;
     private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
 
     private final MemoryBudget budget = new MemoryBudget(90 * MIB);
+
+    @Test
+    @ExpectedToFail(value = "a large step waits for only half of the budget", withExceptions = AssertionError.class)
+    void stepOfTheWholeBudgetWaitsForWhatOthersHold() {
+        MemoryBudget shared = new MemoryBudget(1000);
+        shared.chargeBytes("ann", "a merged series", 240);
+
+        assertThatThrownBy(() -> shared.reserveStep("bob", "a plan", 1000, Duration.ZERO))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+    }
 
     @Test
     void userAtTheLimitLeavesAShareToOthers() {
