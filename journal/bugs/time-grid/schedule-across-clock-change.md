@@ -17,3 +17,5 @@ They now count as neither rows nor skips. A model that was fitted on such a morn
 
 **Still open.** A grid of weekdays has the skipped hour too, in the few zones that change their clocks on a weekday. Its model's steps are local slots, so the same fix would move the daily season by an hour.
 The forecast would have to omit those steps instead (`ZonedGridTest.weekdayTimesAscendAcrossAClockChangeOnAFriday`).
+
+A further tester showed that a reading seconds before the spring change still gets the omitted time's index, so that morning's fit chooses UTC (`ScheduleTest.readingThatIsEarlyAtTheClockChangeKeepsTheZone`).

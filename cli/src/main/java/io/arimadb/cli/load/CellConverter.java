@@ -47,6 +47,7 @@ final class CellConverter {
                 fields.stream()
                         .filter(field -> field.type().isNumeric() && field.source() != ColumnMapping.ABSENT)
                         .map(Field::source)
+                        .filter(source -> !file.layout().isPartitionColumn(source))
                         .toList());
         nullMarkers = new NullMarkers(file.options(), decimalSeparator);
         String timeOfDayName = file.options().timeOfDayColumn;
@@ -208,7 +209,9 @@ final class CellConverter {
     }
 
     private DecimalSeparator getSeparator(Row row, Field field) {
-        return field.source() != ColumnMapping.ABSENT && row.numericCells().test(field.source())
+        return field.source() != ColumnMapping.ABSENT
+                        && (row.numericCells().test(field.source())
+                                || file.layout().isPartitionColumn(field.source()))
                 ? DecimalSeparator.POINT
                 : decimalSeparator;
     }

@@ -133,6 +133,22 @@ class PartitionedFilesTest {
     }
 
     @Test
+    void numberOfADirectoryIsIndependentOfTheDecimalSeparatorOfTheFile() throws Exception {
+        TableSchema schema = new TableSchema(
+                List.of(
+                        new Column("ts", ColumnType.BIGINT),
+                        new Column("v", ColumnType.DOUBLE_PRECISION),
+                        new Column("lat", ColumnType.DOUBLE_PRECISION)),
+                0);
+
+        assertThat(loadIntoTable(schema, writeFile("lat=52.520", "ts;v\n1;5,5\n"))
+                        .rows())
+                .containsExactly("1|5.5|52.52");
+        assertThatThrownBy(() -> loadIntoTable(schema, writeFile("lat=52.5", "ts\tv\n1\t1,234\n2\t2,500\n")))
+                .hasMessageContaining("1,234");
+    }
+
+    @Test
     void namesTheFilesOfADirectory() {
         assertThatThrownBy(() -> loadIntoNewTable(directory)).hasMessageContaining("/*/*.parquet for a partitioned");
     }

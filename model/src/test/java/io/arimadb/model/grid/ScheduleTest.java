@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScheduleTest {
     private static final LocalDate MONDAY = LocalDate.of(2023, 1, 2);
@@ -173,6 +174,24 @@ class ScheduleTest {
                         .mapToLong(row -> schedule.getKeyAfter(keys[row] - 3_000_000, 1))
                         .toArray())
                 .isEqualTo(expectedKeys);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the early row gets the index of an omitted time", withExceptions = AssertionError.class)
+    void readingThatIsEarlyAtTheClockChangeKeepsTheZone() {
+        long step = 30 * 60_000_000L;
+        long changeKey = Instant.parse("2023-03-26T01:00:00Z").getEpochSecond() * 1_000_000;
+        long[] keys = Arrays.stream(listKeys("Europe/Berlin", 30, time -> time.getHour() >= 22 || time.getHour() < 6))
+                .distinct()
+                .filter(key -> key <= changeKey + 5 * step)
+                .map(key -> key == changeKey ? key - 2_000_000 : key)
+                .toArray();
+        TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, step, 0, TimeGrid.MICROS_PER_DAY, 0, "");
+
+        assertThat(ScheduleInference.chooseSchedule(grid, keys, ZoneId.of("Europe/Berlin"))
+                        .grid()
+                        .zoneId())
+                .isEqualTo("Europe/Berlin");
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undeclared parameter has the type of its first use, as in PostgreSQL 15. */
 class ParameterTypeTest extends SqlTestBase {
@@ -60,6 +61,13 @@ class ParameterTypeTest extends SqlTestBase {
         """)
     void parameterThatAQueryInsertsHasTheTypeOfItsColumn(String sql, PgType expectedType) throws Exception {
         assertThat(describeParameter(sql)).isEqualTo(expectedType);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cast types the parameter first", withExceptions = AssertionError.class)
+    void targetColumnPrecedesALaterCast() throws Exception {
+        assertThat(describeParameter("INSERT INTO t (ts, day) SELECT $1, $1::date"))
+                .isEqualTo(PgType.TIMESTAMPTZ);
     }
 
     @Test
