@@ -10,4 +10,5 @@ Found by a model that tested [the comparison of candidate times](late-candidate-
 
 Test: the methods `acceptsTimestampsThatSubdivideTheHours`, `refusesAuditTimestampsWithinTheHours`, `acceptsElapsedPeriodsAcrossClockChange` and `acceptsIntervalEndsAroundGap` of `CandidateTimeCheckTest`.
 
-Cost: no format changed, and the check reads the files as often as before. A tariff's `period` beside a date and a timestamp still needs `--time-column`.
+Cost: no format changed, and the check reads the files as often as before. A tariff's `period` beside a date and a timestamp still needs `--time-column`:
+late and resent readings give an audit timestamp the same repeated, unordered periods (`acceptsThePeriodsOfATariff` is expected to fail).

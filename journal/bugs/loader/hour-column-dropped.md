@@ -27,4 +27,5 @@ A model testing that fix found two more forms:
 
 An append of three dates, or beside a column named `Start Time`, still lost its time of day. An append of only midnights beside several other columns is
 now refused without a time option, whatever the names and the number of dates. `AppendedTimeTest`, formerly `ShortAppendTest`, also loads the row beside `PERIOD` with `--time-column`.
-See [the rules of the loader](../../loader-rules.md).
+That also refused the midnight row of `ts,kwh,temperature`. A written midnight is now accepted if no other column is named like a time of day or has cells that an option could read as one
+(`acceptsAppendThatCannotLackItsTimeOfDay`). A small integer stays ambiguous (`acceptsMidnightBesideAnIntegerReading` is expected to fail). See [the rules of the loader](../../loader-rules.md).

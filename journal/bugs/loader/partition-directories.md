@@ -14,4 +14,16 @@ Test: `PartitionedFilesTest`, `ParquetTypesTest.readsPartitionColumnFromDirector
 Cost: a new table has more columns than 0.6.0 gave it. An existing table without them loads as before, with a notice. If directories give the time, CSV files and worksheets are encoded row by row, which is slower
 (not measured). A file with an extra column needs `--columns` if a directory fills another.
 
+## Ignored directories that mattered
+
+A model that read the change suspected two silent errors, which 0.6.0 has too.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| Dates under `hour=05/` were stored at midnight, so 24 hours collided | `TimeColumnCheck` checks directories as it does columns, also those that the table lacks | `refusesDatesWithoutTheTimeOfDayOfTheirDirectory`, `dateOfADirectoryNeedsItsHour` |
+| Files under `meter=7/` stored NULL in `meter_id` | `ColumnMapping` refuses to ignore a directory if an absent column has a related name, or is the series column | `refusesToIgnoreDirectoryThatResemblesAnAbsentColumn` |
+
+Refusing every ignored directory beside an absent column would be the simpler rule, but it stops appends under `year=2024/` that omit a column, which 0.6.0 documents. `site=7/` therefore still
+stores NULL in a `meter_id` that is not a series column, with two notices. Cost: daily files under the hour of their ingestion need `--time-column`, unless the table has dates.
+
 The script `partition_time_stores_footer` rejects a right behavior: its file is refused for lack of `--time-column`, as 0.6.0 did, but it accepts only a refusal that names the total.

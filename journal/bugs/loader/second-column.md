@@ -7,4 +7,6 @@ keeps its times without them, so that `--replace` still matches its rows. A mode
 column. The client cannot tell how they were loaded, so it refuses to replace by detected seconds other than 0, and names both values of `--date-columns`.
 
 Test: `TimeLayoutTest.secondsArePartOfTheTime`, `LoadCommandTest.replaceRefusesDetectedSecondsThatStoredTimesMayLack`. Cost: a new table from such a file has no column `Second`, and `--replace` reads
-it once more. Seconds that are empty or have an exponent need `--date-columns` without them.
+it once more. Seconds that have an exponent, or are missing in only some rows, need `--date-columns` without them.
+
+A `Second` column without any value was then refused, which 0.6.0 loaded. A missing second is now 0 if the sample has no other (`secondsCanBeMissingInAllRowsButNotInSome`).

@@ -8,5 +8,7 @@ Fix: a column of such values is refused with `--compact-months` or `--iso-weeks`
 
 Test: `TimeSpellingTest.compactMonthsAreWeeksWithOption` and `januaryAfterTheTwelfthPeriodShowsMonths`. The first asserted the notice, and `CellConversionTest.readsDateOrMonth` a lone `202404`.
 
-Cost: every append of such months, and a first file within one year, need the option. A first file of only the weeks 1 to 12 of consecutive years is still read as months, with a notice:
+That rule was applied to each file, and refused yearly files that show months together. `CompactMonthCheck` now collects the periods of all files (`filesOfANewTableShowMonthsTogether`).
+
+Cost: every append of such months, and a first load within one year, need the option. A first file of only the weeks 1 to 12 of consecutive years is still read as months, with a notice:
 it has the bytes of an ordinary monthly file.

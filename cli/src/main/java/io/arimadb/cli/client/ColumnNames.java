@@ -25,6 +25,7 @@ public final class ColumnNames {
     private static final ImmutableSet<String> HYPHEN = ImmutableSet.of("-");
     private static final ImmutableSet<String> PUNCTUATION_UNITS = ImmutableSet.of("‰", "‱", "′", "′′");
     private static final Pattern TIME_NAME = Pattern.compile("t|ts|.{0,12}(date|time|timestamp)(utc|gmt|local)?");
+    private static final Pattern WORD_BOUNDARY = Pattern.compile("[^\\p{L}\\p{M}]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
     private ColumnNames() {}
 
@@ -50,6 +51,26 @@ public final class ColumnNames {
     /** Returns whether {@code name} is a common name for a time column. */
     public static boolean isTimeName(String name) {
         return TIME_NAME.matcher(normalizeName(name)).matches();
+    }
+
+    /** Returns whether {@code name} may mean the column {@code columnName}, as meter, meter_no and id may mean meter_id. */
+    public static boolean areRelated(String name, String columnName) {
+        List<String> words = splitWords(name);
+        List<String> columnWords = splitWords(columnName);
+        return !words.isEmpty()
+                && !columnWords.isEmpty()
+                && (normalizeName(columnName).startsWith(normalizeName(name))
+                        || words.getFirst().equals(columnWords.getFirst())
+                        || columnWords.containsAll(words)
+                        || words.containsAll(columnWords));
+    }
+
+    private static List<String> splitWords(String name) {
+        return WORD_BOUNDARY
+                .splitAsStream(name)
+                .map(ColumnNames::normalizeName)
+                .filter(word -> !word.isEmpty())
+                .toList();
     }
 
     /** Punctuation distinguishes A+ from A- and A, $ from €, and 1.11 from 11.1. A name may omit a unit's symbol. */

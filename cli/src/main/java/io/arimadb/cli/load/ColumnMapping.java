@@ -18,7 +18,7 @@ final class ColumnMapping {
     private ColumnMapping() {}
 
     /** Returns, for each column of the table, the index of the file's column or {@link #ABSENT}. */
-    static List<Integer> mapColumns(SourceFile file, TableSchema schema) {
+    static List<Integer> mapColumns(SourceFile file, TableSchema schema, List<Integer> seriesColumns) {
         List<String> tableNames =
                 schema.getNamedColumns().stream().map(Column::name).toList();
         List<Integer> sources =
@@ -53,6 +53,7 @@ final class ColumnMapping {
                 .filter(index -> sources.get(index) == ABSENT)
                 .mapToObj(tableNames::get)
                 .toList();
+        checkIgnoredDirectories(file, schema, sources, seriesColumns);
         reportDifferences(file, schema, absentNames, ignoredNames);
         return sources;
     }
@@ -82,6 +83,40 @@ final class ColumnMapping {
                         file.input().getPath(), name, ignoredNames);
             }
             file.noticeConsumer().accept("taking the column \"%s\" from the name of a directory".formatted(name));
+        }
+    }
+
+    /**
+     * Refuses to ignore a directory that may be a misnamed column: an absent column has a related name, or identifies the series. Other directories, such as
+     * year=2024, do not prevent an append that omits a column.
+     */
+    private static void checkIgnoredDirectories(
+            SourceFile file, TableSchema schema, List<Integer> sources, List<Integer> seriesColumns) {
+        if (file.directoryColumns().areConfirmed()) {
+            return;
+        }
+        List<String> ignoredNames = file.directoryColumns().names().stream()
+                .filter(name -> !file.layout().hasSourceColumn(name))
+                .toList();
+        for (int index = 0; index < schema.getNamedColumns().size(); index++) {
+            if (sources.get(index) != ABSENT || index == schema.timeColumnIndex()) {
+                continue;
+            }
+            String absentName = schema.columns().get(index).name();
+            boolean isSeriesColumn = seriesColumns.contains(index);
+            List<String> candidateNames = ignoredNames.stream()
+                    .filter(name -> isSeriesColumn || ColumnNames.areRelated(name, absentName))
+                    .toList();
+            if (!candidateNames.isEmpty()) {
+                List<String> allNames = new ArrayList<>(file.layout().getFileColumnNames());
+                allNames.addAll(file.directoryColumns().names());
+                throw new InvalidInputException(
+                        "%s lacks the table's column \"%s\", and the table lacks the columns %s of its directories. To take it from a directory, replace that name in %s; to store NULL, pass that option unchanged",
+                        file.input().getPath(),
+                        absentName,
+                        candidateNames,
+                        LoadOptions.formatOption("--columns", String.join(",", allNames)));
+            }
         }
     }
 

@@ -12,11 +12,9 @@ import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -29,8 +27,8 @@ final class FormatDetector {
         if (ranges != TimeRanges.Kind.NONE) {
             file.printNotice(column, "storing the start of each interval");
         }
-        if (isKey && !file.options().isoWeeks && !file.options().compactMonths) {
-            checkCompactMonths(file, column);
+        if (isKey && !file.isNewTable()) {
+            CompactMonthCheck.checkAppendedFile(file, column);
         }
         DateOrder order = file.options().dateOrder;
         return new DateFormat(
@@ -70,29 +68,6 @@ final class FormatDetector {
             return Optional.of(TimeRanges.findSeparatedKind(values));
         }
         return TimeRanges.findKind(values);
-    }
-
-    /** Refuses a column of values such as 202405, which may be weeks, unless it creates a table and passes from the period 12 to the next year's first. */
-    private static void checkCompactMonths(SourceFile file, int column) {
-        List<String> forms = file.getForms(column);
-        if (forms.isEmpty() || !forms.stream().allMatch(DateFormats::isCompactWeek)) {
-            return;
-        }
-        Set<Integer> periods = new HashSet<>();
-        BooleanSupplier showsMonths =
-                () -> periods.stream().anyMatch(period -> period % 100 == 12 && periods.contains(period - 11 + 100));
-        file.scanColumn(column, () -> !showsMonths.getAsBoolean(), value -> {
-            if (DateFormats.isCompactWeek(value)) {
-                periods.add(Integer.valueOf(value));
-            }
-        });
-        if (!file.isNewTable() || !showsMonths.getAsBoolean()) {
-            throw file.createValueError(
-                    column,
-                    forms.getFirst(),
-                    "the time column may hold years with their months or with their weeks; pass --compact-months or --iso-weeks");
-        }
-        file.printNotice(column, "reading %s as a month; for weeks, pass --iso-weeks".formatted(forms.getFirst()));
     }
 
     /** Reads the file until only one order fits all dates of the column. */

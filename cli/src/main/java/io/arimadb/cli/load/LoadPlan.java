@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The schema of a load's table, and an encoder for each file that has data rows; at least one. */
+/** The schema of a load's table, and an encoder for each file that has data rows, or else for the export of an empty table. */
 record LoadPlan(TableSchema schema, List<RowEncoder> encoders) {
     /** The files whose samples are in memory at once. A few for each core keep all cores busy if their sizes differ. */
     static final int BATCH_FILE_COUNT = 4 * Runtime.getRuntime().availableProcessors();
@@ -27,6 +27,7 @@ record LoadPlan(TableSchema schema, List<RowEncoder> encoders) {
             Function<TableSchema, List<Integer>> seriesFinder) {
         SchemaInference.@Nullable Result table = null;
         List<RowEncoder> encoders = new ArrayList<>();
+        CompactMonthCheck monthCheck = new CompactMonthCheck();
         List<List<Path>> batches = Lists.partition(paths, BATCH_FILE_COUNT);
         for (int index = 0; index < batches.size(); index++) {
             List<SourceFile> files = openFiles(batches.get(index), opener);
@@ -42,15 +43,32 @@ record LoadPlan(TableSchema schema, List<RowEncoder> encoders) {
             }
             TableSchema schema = table.schema();
             List<Integer> seriesColumns = seriesFinder.apply(schema);
-            encoders.addAll(files.parallelStream()
+            List<RowEncoder> batchEncoders = files.parallelStream()
                     .map(file -> new RowEncoder(file, schema, seriesColumns))
-                    .toList());
+                    .toList();
+            batchEncoders.stream()
+                    .filter(encoder -> encoder.getFile().isNewTable() && encoder.getKeyParser() != null)
+                    .forEach(encoder -> monthCheck.addFile(encoder.getFile(), encoder.getTimeColumn()));
+            encoders.addAll(batchEncoders);
             files.forEach(SourceFile::releaseSamples);
         }
         if (table == null) {
+            return planEmptyTable(opener.apply(paths.getFirst()), schemaFinder, seriesFinder);
+        }
+        monthCheck.checkFiles();
+        return new LoadPlan(table.schema(), encoders);
+    }
+
+    /** Without rows, only an export determines a schema. Any other load of no rows is probably a mistake, such as a wrong --where. */
+    private static LoadPlan planEmptyTable(
+            SourceFile file,
+            Function<SourceFile, SchemaInference.Result> schemaFinder,
+            Function<TableSchema, List<Integer>> seriesFinder) {
+        if (!file.input().isExport() || !file.input().getSample().isEmpty()) {
             throw new InvalidInputException("found no data rows to load");
         }
-        return new LoadPlan(table.schema(), encoders);
+        TableSchema schema = schemaFinder.apply(file).schema();
+        return new LoadPlan(schema, List.of(new RowEncoder(file, schema, seriesFinder.apply(schema))));
     }
 
     /** Returns the files that have data rows. */

@@ -103,9 +103,11 @@ final class ParallelEncoder {
 
     private static void checkRepeatedTimes(
             List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
-        if (!encoders.getFirst().getSchema().hasTimeColumn()) {
+        if (!encoders.getFirst().getSchema().hasTimeColumn()
+                || encoders.getFirst().getInput().getSample().isEmpty()) {
             return;
         }
+        encoders.forEach(encoder -> TimeColumnCheck.checkDirectories(encoder, sampleFunction.apply(encoder)));
         Set<List<String>> checkedColumns = new HashSet<>();
         boolean hasReportedRepeats = false;
         for (RowEncoder encoder : encoders) {

@@ -56,7 +56,7 @@ final class RowEncoder {
     RowEncoder(SourceFile file, TableSchema schema, List<Integer> seriesColumns) {
         this.file = file;
         this.schema = schema;
-        List<Integer> sources = ColumnMapping.mapColumns(file, schema);
+        List<Integer> sources = ColumnMapping.mapColumns(file, schema, seriesColumns);
         DeclaredTypeCheck.checkColumns(file, sources);
         Map<Integer, SecondaryTimeParser.Occurrence> occurrences = new HashMap<>();
         file.options()

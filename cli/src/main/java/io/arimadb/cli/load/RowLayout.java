@@ -43,6 +43,9 @@ final class RowLayout {
     private final Set<String> headerLabels = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<Integer, Set<String>> filters = new HashMap<>();
     private final List<Integer> dateColumns;
+    /** Whether the last of the {@link #dateColumns} is missing in all rows of the sample. Only then is a missing second read as 0. */
+    private final boolean isLastDatePartMissing;
+
     private final List<Integer> unpivotedColumns;
     private final List<String> periodLabels;
     private final List<Integer> copiedColumns;
@@ -56,6 +59,7 @@ final class RowLayout {
             boolean areNamed,
             PartitionColumns partitionColumns,
             List<String> dateColumnNames,
+            List<Row> sample,
             LoadOptions options) {
         this.path = path;
         this.options = options;
@@ -74,6 +78,8 @@ final class RowLayout {
                     .add(parts.getLast());
         }
         dateColumns = dateColumnNames.stream().map(this::getFileColumn).toList();
+        isLastDatePartMissing = !dateColumns.isEmpty()
+                && sample.stream().allMatch(row -> options.isMissing(row.getCell(dateColumns.getLast())));
         unpivotedColumns = options.unpivotRange == null ? List.of() : getFileColumns(options.unpivotRange);
         periodLabels = getPeriodLabels(areNamed);
         copiedColumns = IntStream.range(0, sourceNames.size())
@@ -130,6 +136,11 @@ final class RowLayout {
 
     List<String> getFileColumnNames() {
         return fileColumnNames;
+    }
+
+    /** Returns whether the file, or a directory that the load uses, has the column {@code name}. */
+    boolean hasSourceColumn(String name) {
+        return sourceNames.contains(FileColumnNames.truncateName(name));
     }
 
     /** Returns the names of the cells in the rows that {@link #convertRow} yields. */
@@ -284,6 +295,9 @@ final class RowLayout {
                 : joinDate(parts.get(0), parts.get(1), parts.size() > 2 ? parts.get(2) : "1");
         if (parts.size() <= hourIndex) {
             return date;
+        }
+        if (isLastDatePartMissing && parts.size() == hourIndex + 3 && options.isMissing(parts.getLast())) {
+            parts = parts.subList(0, parts.size() - 1);
         }
         StringBuilder text = new StringBuilder(date + " " + parts.get(hourIndex));
         for (String part : parts.size() > hourIndex + 1 ? parts.subList(hourIndex + 1, parts.size()) : List.of("0")) {

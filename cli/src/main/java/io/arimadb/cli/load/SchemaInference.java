@@ -166,7 +166,8 @@ final class SchemaInference {
     /** Returns the index of the time column, and sets its type. */
     private int resolveTimeColumn() {
         String timeColumn = file.layout().getTimeColumn();
-        int timeIndex = timeColumn != null ? file.getColumnIndex(timeColumn) : chooseTimeColumn();
+        int timeIndex =
+                timeColumn != null ? file.getColumnIndex(timeColumn) : resolvePeriodConflict(chooseTimeColumn());
         if (timeColumn == null
                 && file.options().getSecondTimeColumn() == null
                 && types.get(timeIndex).isTemporal()) {
@@ -252,6 +253,29 @@ final class SchemaInference {
                                 && (hasCalendarName(column) || isInteger(column)),
                         column -> column == 0 && isIncreasing(column))
                 .orElseGet(this::guessTimeColumn);
+    }
+
+    /**
+     * Returns {@code defaultColumn}, unless it holds pandas' periods and an integer column is named like a time. That column is the time if it orders the rows
+     * within the periods. Otherwise, either can be.
+     */
+    private int resolvePeriodConflict(int defaultColumn) {
+        Optional<Integer> integerColumn = findColumn(column -> file.isPeriod(defaultColumn)
+                && types.get(column).isNumeric()
+                && ColumnNames.isTimeName(file.columnNames().get(column))
+                && isInteger(column));
+        if (integerColumn.isEmpty()) {
+            return defaultColumn;
+        }
+        List<String> periods = samples.get(defaultColumn);
+        if (isIncreasing(integerColumn.get()) && periods.stream().distinct().count() < periods.size()) {
+            return integerColumn.get();
+        }
+        throw new InvalidInputException(
+                "%s has two candidates for the time column, integers and periods; to choose one, pass %s or %s",
+                file.input().getPath(),
+                formatOption("--time-column", file.columnNames().get(integerColumn.get())),
+                formatOption("--time-column", file.columnNames().get(defaultColumn)));
     }
 
     private int guessTimeColumn() {

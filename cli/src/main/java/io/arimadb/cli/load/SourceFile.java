@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An input file, seen as the rows that its {@link RowLayout} yields.
  *
+ * @param directoryColumns all partition columns, including those that the layout omits because the table lacks them
  * @param sampleReference about the first {@link InputFile#SAMPLE_ROW_COUNT} of those rows, without a footer
  * @param forms of all those rows
  * @param units the unit to remove from the cells of a column, by its index
@@ -46,6 +47,7 @@ record SourceFile(
         InputFile input,
         FileVersion version,
         RowLayout layout,
+        PartitionColumns directoryColumns,
         AtomicReference<List<Row>> sampleReference,
         CellForms forms,
         Map<Integer, String> units,
@@ -95,6 +97,7 @@ record SourceFile(
                             : Stream.concat(names.stream(), Stream.of(RowLayout.PERIOD_COLUMN, RowLayout.VALUE_COLUMN))
                                     .toList());
         }
+        PartitionColumns directoryColumns = partitionColumns;
         if (existingSchema != null) {
             List<String> usedNames = Stream.of(tableNames, seriesNames, options.listColumnNames())
                     .flatMap(List::stream)
@@ -134,11 +137,13 @@ record SourceFile(
                 !givenNames.isEmpty() || !input.getHeader().isEmpty(),
                 partitionColumns,
                 dateColumns,
+                input.getSample(),
                 options);
         SourceFile file = new SourceFile(
                 input,
                 version,
                 layout,
+                directoryColumns,
                 new AtomicReference<>(readSample(input, layout, /* mayHaveFooter= */ !options.isLookup)),
                 CellForms.scanFile(
                         input, layout, options, findTextIds(input, layout, options, seriesNames, existingSchema)),
@@ -159,7 +164,9 @@ record SourceFile(
         int column = layout.getFileColumnNames().indexOf(dateNames.getLast());
         input.visitParts(part -> {
             part.readRows(row -> {
-                if (!row.isNote() && !CharMatcher.anyOf("0.,").matchesAllOf(row.getCell(column))) {
+                if (!row.isNote()
+                        && !options.isMissing(row.getCell(column))
+                        && !CharMatcher.anyOf("0.,").matchesAllOf(row.getCell(column))) {
                     throw createCellError(
                             row,
                             dateNames.getLast(),
@@ -203,6 +210,11 @@ record SourceFile(
     /** See {@link InputFile#findDurationUnit}. */
     Optional<ChronoUnit> findDurationUnit(int column) {
         return findHeaderColumn(column).flatMap(input::findDurationUnit);
+    }
+
+    /** See {@link InputFile#isPeriod}. */
+    boolean isPeriod(int column) {
+        return findHeaderColumn(column).filter(input::isPeriod).isPresent();
     }
 
     private Optional<Integer> findHeaderColumn(int column) {

@@ -4,6 +4,7 @@ import static io.arimadb.cli.load.LoadOptions.formatOption;
 
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.PartitionColumns;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.PeriodColumns;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that the time column orders the rows, and otherwise names the options that make it do so. A time column that
@@ -32,6 +34,7 @@ final class TimeColumnCheck {
     private static final Pattern DATE_NAME = Pattern.compile(".*(date|day)", Pattern.CASE_INSENSITIVE);
     private static final Pattern MIDNIGHT = Pattern.compile("[0:.]+|12[0:]* ?am", Pattern.CASE_INSENSITIVE);
     private static final int MAX_PERIOD_NUMBER = 300;
+    private static final int MAX_COMPACT_CLOCK_TIME = 2400;
     private static final int MAX_LISTED_VALUE_COUNT = 5;
 
     private static final String REPEAT_ADVICE =
@@ -72,6 +75,19 @@ final class TimeColumnCheck {
                     .forEach(column -> check.checkTimeOfDayColumn(sample, column));
         }
         return repeats.isPresent();
+    }
+
+    /** Refuses dates if a directory of the file of {@code encoder}, such as hour=05, has their time of day. {@code sample} is that of all files with its columns. */
+    static void checkDirectories(RowEncoder encoder, KeySample sample) {
+        List<String> directoryNames = encoder.getFile().directoryColumns().names();
+        boolean canStoreTimeOfDay = encoder.getFile().isNewTable() || encoder.getTimeType() != ColumnType.DATE;
+        for (String name : directoryNames) {
+            if (canStoreTimeOfDay
+                    && (TIME_OF_DAY_NAME.matcher(name).matches()
+                            || HOUR_NAME.matcher(name).matches())) {
+                new TimeColumnCheck(encoder, sample).checkTimeOfDayDirectory(sample, name);
+            }
+        }
     }
 
     /** The rows can be in any of the load's files, so the notice names none. */
@@ -140,6 +156,14 @@ final class TimeColumnCheck {
             return;
         }
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
+        if (showsMidnight(rows)
+                && IntStream.range(0, names.size())
+                        .filter(column -> column != timeColumn
+                                && !seriesColumns.contains(column)
+                                && !file.layout().isPartitionColumn(column))
+                        .noneMatch(column -> mayHoldTimeOfDay(rows, column))) {
+            return;
+        }
         String advice = RepeatedTimes.find(sample)
                 .flatMap(this::findTimeOfDayAdvice)
                 .or(() -> IntStream.range(0, names.size())
@@ -150,13 +174,30 @@ final class TimeColumnCheck {
         reportProblem("the times are all at midnight; if other columns hold the time of day, pass " + advice, true);
     }
 
+    /** Returns whether the name of {@code column} suggests a time of day, or an option could read its cells as one. */
+    private boolean mayHoldTimeOfDay(List<Row> rows, int column) {
+        List<String> values = rows.stream()
+                .map(row -> row.getCell(column))
+                .filter(value -> !file.options().isMissing(value))
+                .toList();
+        List<Integer> numbers = values.stream()
+                .flatMap(value -> PeriodLabel.find(value).stream())
+                .map(PeriodLabel::number)
+                .filter(number -> number >= 0 && number <= MAX_COMPACT_CLOCK_TIME)
+                .toList();
+        return hasPeriodName(column)
+                || file.findDurationUnit(column).isPresent()
+                || values.stream().anyMatch(TimeColumnCheck::isTimeOfDay)
+                || (2 * numbers.size() >= values.size() && numbers.stream().anyMatch(number -> number > 0));
+    }
+
     /**
      * Refuses a time of day in {@code column} of a new table if the dates cannot repeat to show that it belongs to them: the file has one date, or its date
      * parts were combined without the hour only because no hour is 0.
      */
     private void checkTimeOfDayColumn(KeySample sample, int column) {
         boolean isHour = column == ColumnNames.findIndex(names, "hour");
-        List<String> dateNames = new ArrayList<>(file.layout().getDateColumnNames());
+        List<String> dateNames = file.layout().getDateColumnNames();
         if (!isDaily
                 || column == timeColumn
                 || file.layout().isPartitionColumn(column)
@@ -169,35 +210,83 @@ final class TimeColumnCheck {
         List<Integer> clockColumns = RowLayout.findClockColumns(names, names.get(column)).stream()
                 .map(names::indexOf)
                 .toList();
-        // Some writers omit the time of day if all rows are at midnight, and others append midnight to a date.
-        boolean showsMidnight =
-                rows.stream().anyMatch(row -> row.getCell(timeColumn).contains(":"));
         List<String> values = rows.stream()
                 .filter(row -> !clockColumns.stream()
                         .allMatch(index -> MIDNIGHT.matcher(row.getCell(index)).matches()))
                 .map(row -> row.getCell(column))
                 .filter(value -> !value.isEmpty())
                 .toList();
-        if (values.isEmpty()
-                || (showsMidnight && !DATE_NAME.matcher(names.get(timeColumn)).matches())) {
+        describeMissingTimeOfDay(rows, clockColumns.stream().map(names::get).toList(), values, isHour)
+                .ifPresent(problem -> reportProblem(problem, true));
+    }
+
+    /** A date from a directory always needs --time-column, so that option does not confirm its midnights. */
+    private void checkTimeOfDayDirectory(KeySample sample, String name) {
+        PartitionColumns directories = file.directoryColumns();
+        List<String> dateNames = file.layout().getDateColumnNames();
+        if (!isDaily
+                || dateNames.contains(name)
+                || !(dateNames.isEmpty() || dateNames.size() == 3)
+                || (dateNames.isEmpty() && name.equals(names.get(timeColumn)))) {
             return;
         }
+        List<String> clockNames = RowLayout.findClockColumns(
+                Stream.concat(names.stream(), directories.names().stream())
+                        .distinct()
+                        .toList(),
+                name);
+        // A new table of dates could not store the later hours.
+        if (timeType != ColumnType.DATE
+                && clockNames.stream()
+                        .allMatch(clockName -> directories
+                                .findValue(clockName)
+                                .filter(MIDNIGHT.asMatchPredicate())
+                                .isPresent())) {
+            return;
+        }
+        describeMissingTimeOfDay(
+                        sample.getGroups().stream().flatMap(List::stream).toList(),
+                        clockNames,
+                        List.of(directories.findValue(name).orElseThrow()),
+                        HOUR_NAME.matcher(name).matches())
+                .ifPresent(problem -> {
+                    if (file.layout().isUnconfirmedPartitionColumn(timeColumn)) {
+                        throw new InvalidInputException(
+                                "%s, column \"%s\": %s. To load the rows as they are, list the file's columns and then those of all its directories with --columns",
+                                file.input().getPath(), names.get(timeColumn), problem);
+                    }
+                    reportProblem(problem, true);
+                });
+    }
+
+    /** Returns nothing unless the {@code values} of the first of {@code clockNames} can complete the dates of {@code rows}. */
+    private Optional<String> describeMissingTimeOfDay(
+            List<Row> rows, List<String> clockNames, List<String> values, boolean isHour) {
+        boolean showsMidnight = showsMidnight(rows);
+        if (values.isEmpty()
+                || (showsMidnight && !DATE_NAME.matcher(names.get(timeColumn)).matches())) {
+            return Optional.empty();
+        }
+        List<String> dateNames = new ArrayList<>(file.layout().getDateColumnNames());
         if (dateNames.isEmpty()) {
             dateNames.add(names.get(timeColumn));
         }
-        clockColumns.stream().map(names::get).forEach(dateNames::add);
+        dateNames.addAll(clockNames);
         String clockAdvice = isHour && !showsMidnight && values.stream().allMatch(value -> value.matches("\\d+"))
                 ? formatOption("--date-columns", String.join(",", dateNames))
                         + " for hours on the clock; for numbered periods, pass "
                 : "";
-        findTimeOfDayAdvice(column, values)
-                .map(advice -> advice.startsWith("--period-column")
+        return findTimeOfDayAdvice(clockNames.getFirst(), values)
+                .map(advice -> advice.startsWith("--period-column") && !advice.contains("--first-period")
                         ? advice + "; if they count from 0, add --first-period 0"
                         : advice)
-                .ifPresent(advice -> reportProblem(
-                        "the time lacks the column \"%s\"; to add the time of day, pass %s%s"
-                                .formatted(names.get(column), clockAdvice, advice),
-                        true));
+                .map(advice -> "the time lacks the column \"%s\"; to add the time of day, pass %s%s"
+                        .formatted(clockNames.getFirst(), clockAdvice, advice));
+    }
+
+    /** Some writers omit the time of day if all rows are at midnight, and others append midnight to a date. */
+    private boolean showsMidnight(List<Row> rows) {
+        return rows.stream().anyMatch(row -> row.getCell(timeColumn).contains(":"));
     }
 
     private boolean isTimeColumnChosen() {
@@ -259,14 +348,15 @@ final class TimeColumnCheck {
                 .filter(repeats::variesWithinTime)
                 .boxed()
                 .sorted(Comparator.comparing(column -> !repeats.separatesRows(column) || !hasPeriodName(column)))
-                .flatMap(column -> findTimeOfDayAdvice(column, repeats.getDistinctValues(column)).stream())
+                .flatMap(column -> findTimeOfDayAdvice(names.get(column), repeats.getDistinctValues(column)).stream())
                 .findFirst();
     }
 
-    private Optional<String> findTimeOfDayAdvice(int column, List<String> values) {
+    private static Optional<String> findTimeOfDayAdvice(String name, List<String> values) {
+        boolean hasPeriodName = PERIOD_NAME.matcher(name).matches();
         if (values.stream().allMatch(TimeColumnCheck::isTimeOfDay)
-                || (hasPeriodName(column) && DateFormats.areCompactClockTimes(values))) {
-            return Optional.of(formatOption("--time-of-day-column", names.get(column)));
+                || (hasPeriodName && DateFormats.areCompactClockTimes(values))) {
+            return Optional.of(formatOption("--time-of-day-column", name));
         }
         IntSummaryStatistics numbers = values.stream()
                 .flatMap(value -> PeriodLabel.find(value).stream())
@@ -278,10 +368,10 @@ final class TimeColumnCheck {
         OptionalInt minutes = numbers.getMin() <= 1 && 2 * values.size() > numbers.getMax()
                 ? PeriodColumns.findPeriodMinutes(numbers.getMax() - numbers.getMin() + 1)
                 : OptionalInt.empty();
-        if (minutes.isEmpty() && !hasPeriodName(column)) {
+        if (minutes.isEmpty() && !hasPeriodName) {
             return Optional.empty();
         }
-        return Optional.of(formatPeriodColumnOptions(names.get(column), minutes, numbers.getMin()));
+        return Optional.of(formatPeriodColumnOptions(name, minutes, numbers.getMin()));
     }
 
     private Optional<String> findTimeColumnAdvice(RepeatedTimes repeats) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An append that omits a time option of the table's first load is refused. */
 class AppendedTimeTest {
@@ -40,6 +42,26 @@ class AppendedTimeTest {
         loadIntoTable(schema, file, extractOptions(message, " pass "))
                 .assertIsSeries("2024-03-01T05:00", 1440, rowCount);
         loadIntoTable(schema, file, "--time-column=Date").assertIsSeries("2024-03-01T00:00", 1440, rowCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"05:00", "530", "6", "6.0", "HE06", "05 - 06"})
+    void refusesWrittenMidnightBesideACellThatAnOptionCanRead(String cell) throws Exception {
+        Path file = writeFile("start,slot,v\n2024-03-02 00:00:00," + cell + ",1.5\n");
+        TableSchema schema = loadIntoNewTable(file).schema();
+
+        assertThatThrownBy(() -> loadIntoTable(schema, file)).hasMessageContaining("all at midnight");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a small integer has the bytes of a period number",
+            withExceptions = InvalidInputException.class)
+    void acceptsMidnightBesideAnIntegerReading() throws Exception {
+        Path file = writeFile("ts,temperature,v\n2024-03-02 00:00:00,12,1.5\n");
+
+        assertThat(loadIntoTable(loadIntoNewTable(file).schema(), file).rows())
+                .containsExactly("2024-03-02 00:00:00|12|1.5");
     }
 
     @Test
@@ -73,6 +95,7 @@ class AppendedTimeTest {
             strings = {
                 "ts,v\n2024-03-01 00:00,0\n2024-03-02 00:00,1",
                 "ts,site,v\n2024-03-01 00:00,A,0\n2024-03-01 01:00,A,1",
+                "ts,site,v,temperature,flag\n2024-03-01 00:00,North,1.5,-3,0\n2024-03-02 00:00,North,2.5,4.5,0",
                 "day,peak_time,v\n2024-03-01,18:00,0\n2024-03-02,17:30,1"
             })
     void acceptsAppendThatCannotLackItsTimeOfDay(String content) throws Exception {

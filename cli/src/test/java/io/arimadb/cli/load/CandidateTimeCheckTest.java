@@ -5,6 +5,7 @@ import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.cli.client.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CandidateTimeCheckTest {
     private static final LocalDateTime START = LocalDateTime.parse("2024-05-14T18:00");
@@ -163,6 +165,18 @@ class CandidateTimeCheckTest {
                         .formatted(firstReceivedTime));
 
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--time-column start");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the file has the bytes of numbered periods beside an audit timestamp",
+            withExceptions = InvalidInputException.class)
+    void acceptsThePeriodsOfATariff() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("data.csv"),
+                "time,day,period,v\n2024-05-14 18:00,2024-05-14,1,0\n2024-05-14 19:00,2024-05-14,1,1\n2024-05-14 20:00,2024-05-14,3,2\n2024-05-14 21:00,2024-05-14,2,3\n");
+
+        loadIntoNewTable(file).assertIsSeries(START.toString(), 60, 4);
     }
 
     @Test

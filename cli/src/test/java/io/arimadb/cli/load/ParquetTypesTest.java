@@ -1,11 +1,13 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static io.arimadb.cli.load.LoadedFile.loadIntoTable;
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.cli.load.file.EmbeddedDuckDb;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
@@ -226,6 +228,46 @@ class ParquetTypesTest {
                         .formatted(Base64.getEncoder().encodeToString(schema.getBytes(ISO_8859_1))));
 
         assertThat(loadIntoNewTable(file).rows()).containsExactly(expectedTime);
+    }
+
+    @Test
+    void pandasPeriodDoesNotOutrankAnIntegerTime() throws Exception {
+        String options = "(KV_METADATA {'ARROW:schema': '%s'})".formatted(PERIOD_SCHEMA);
+        Path hours = writeParquet(
+                "hours.parquet", "SELECT 649::BIGINT AS p, 1706745600 + 3600 * range AS ts FROM range(3)", options);
+        Path months = writeParquet("months.parquet", "SELECT 649 + range AS p, range AS uptime FROM range(3)", options);
+
+        assertThat(loadIntoNewTable(hours).schema().getTimeColumn().name()).isEqualTo("ts");
+        assertThatThrownBy(() -> loadIntoNewTable(months))
+                .hasMessageContaining("--time-column uptime or --time-column p");
+        assertThat(loadIntoNewTable(months, "--time-column=p").rows()).startsWith("2024-02-01|0");
+    }
+
+    @Test
+    void skipsFileWithoutRows() throws Exception {
+        String query = "SELECT TIMESTAMP '2024-01-31 10:00' AS ts, 'A' AS meter, 1.5::DOUBLE AS v";
+        Path emptyFile = writeParquet("empty.parquet", query + " WHERE false", "");
+        LoadedFile result =
+                LoadedFile.loadFiles(null, List.of(), List.of(), List.of(), List.of(emptyFile, writeParquet(query)));
+
+        assertThat(result.rows()).containsExactly("2024-01-31 10:00:00|A|1.5");
+        assertThat(result.getNotice("has no data rows")).contains("empty.parquet");
+        assertThatThrownBy(() -> loadIntoNewTable(emptyFile)).hasMessage("found no data rows to load");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TIMESTAMP, TIMESTAMP", "TIMESTAMPTZ, TIMESTAMPTZ", "DATE, DATE", "BIGINT, BIGINT"})
+    void exportOfAnEmptyTableCreatesIt(String typeName, ColumnType expectedType) throws Exception {
+        Path file = writeParquet(
+                "SELECT 'A' AS meter, NULL::%s AS ts, 1.5::FLOAT AS v WHERE false".formatted(typeName),
+                "(KV_METADATA {'%s': ''})".formatted(EmbeddedDuckDb.EXPORT_METADATA_KEY));
+        LoadedFile result = LoadedFile.loadWithSeriesColumns(null, List.of(0), file);
+
+        assertThat(result.schema().getNamedColumns())
+                .extracting(Column::type)
+                .containsExactly(ColumnType.TEXT, expectedType, ColumnType.REAL);
+        assertThat(result.schema().getTimeColumn().name()).isEqualTo("ts");
+        assertThat(loadIntoTable(result.schema(), file).rows()).isEmpty();
     }
 
     @Test

@@ -4,6 +4,8 @@ import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.cli.load.LoadedFile.loadIntoTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -11,6 +13,7 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,9 +151,84 @@ class PartitionedFilesTest {
                 .hasMessageContaining("1,234");
     }
 
+    @ParameterizedTest
+    @CsvSource({"hour, 05, 05:00", "hr, 5, 05:00", "time, 05%3A30, 05:30", "hour, 00/minute=30, 00:30"})
+    void refusesDatesWithoutTheTimeOfDayOfTheirDirectory(String name, String value, String expectedTime)
+            throws Exception {
+        Path file = writeFile(name + "=" + value, "date,v\n2024-01-01,0\n2024-01-02,1\n");
+
+        for (TableSchema schema : Arrays.asList(null, createDateSchema(ColumnType.TIMESTAMP))) {
+            String message = catchThrowable(() -> loadIntoTable(schema, file)).getMessage();
+            LoadedFile result = loadIntoTable(schema, file, LoadedFile.extractOptions(message, " pass "));
+
+            assertThat(result.getTime(result.rows().getFirst())).hasToString("2024-01-01T" + expectedTime);
+            assertThat(loadIntoTable(schema, file, "--time-column=date").rows()).hasSize(2);
+        }
+    }
+
+    @Test
+    void hourZeroCreatesNoTableOfDates() {
+        assertThatThrownBy(() -> loadIntoNewTable(writeFile("hour=00", "date,v\n2024-01-01,0\n")))
+                .hasMessageContaining("--date-columns date,hour");
+    }
+
+    @Test
+    void dateOfADirectoryNeedsItsHour() throws Exception {
+        Path file = writeFile("date=2024-01-01/hour=05", "v\n0\n");
+        TableSchema schema = createDateSchema(ColumnType.TIMESTAMP);
+
+        assertThatThrownBy(() -> loadIntoTable(schema, file, "--time-column=date"))
+                .hasMessageContainingAll("--date-columns date,hour", "--columns");
+        loadIntoTable(schema, file, "--date-columns=date,hour").assertIsSeries("2024-01-01T05:00", 60, 1);
+        LoadedFile.loadFiles(
+                        schema, List.of(), List.of(), List.of("v", "date", "hour"), List.of(file), "--time-column=date")
+                .assertIsSeries("2024-01-01T00:00", 60, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "hour=00, 2024-01-01, TIMESTAMP",
+        "hour=05, 2024-01-01 05:00, TIMESTAMP",
+        "hour=05, 2024-01-01, DATE",
+        "period=2024Q1, 2024-01-01, TIMESTAMP"
+    })
+    void acceptsDirectoryThatAddsNoTimeOfDay(String directories, String time, ColumnType type) throws Exception {
+        assertThat(loadIntoTable(createDateSchema(type), writeFile(directories, "date,v\n" + time + ",0\n"))
+                        .rows())
+                .singleElement(STRING)
+                .startsWith(time);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"meter, meter_id", "meter, METERID", "meterNo, meter_id", "id, meter_id", "meter_id, meter"})
+    void refusesToIgnoreDirectoryThatResemblesAnAbsentColumn(String name, String columnName) throws Exception {
+        TableSchema schema = new TableSchema(
+                List.of(SCHEMA.columns().get(0), SCHEMA.columns().get(1), new Column(columnName, ColumnType.TEXT)), 0);
+        List<Path> files = List.of(writeFile("year=2024/" + name + "=7", CONTENT));
+
+        assertThatThrownBy(() -> loadIntoTable(schema, files.getFirst()))
+                .hasMessageContainingAll(columnName, "[" + name + "]", "--columns ts,v,year," + name);
+        assertThat(LoadedFile.loadFiles(schema, List.of(), List.of(), List.of("ts", "v", "year", columnName), files)
+                        .rows())
+                .containsExactly("1|2.5|7");
+        assertThat(LoadedFile.loadFiles(schema, List.of(), List.of(), List.of("ts", "v", "year", name), files)
+                        .rows())
+                .containsExactly("1|2.5|NULL");
+    }
+
+    @Test
+    void refusesToIgnoreAnyDirectoryIfTheSeriesColumnIsAbsent() {
+        assertThatThrownBy(() -> LoadedFile.loadWithSeriesColumns(SCHEMA, List.of(2), writeFile("site=7", CONTENT)))
+                .hasMessageContaining("--columns ts,v,site");
+    }
+
     @Test
     void namesTheFilesOfADirectory() {
         assertThatThrownBy(() -> loadIntoNewTable(directory)).hasMessageContaining("/*/*.parquet for a partitioned");
+    }
+
+    private static TableSchema createDateSchema(ColumnType type) {
+        return new TableSchema(List.of(new Column("date", type), new Column("v", ColumnType.DOUBLE_PRECISION)), 0);
     }
 
     private Path writeFile(String directories, String content) throws IOException {

@@ -293,6 +293,17 @@ class TimeLayoutTest {
                 .isEqualTo(withoutSeconds.rows());
     }
 
+    @ParameterizedTest
+    @CsvSource({"''", "NA"})
+    void secondsCanBeMissingInAllRowsButNotInSome(String second) throws Exception {
+        String content =
+                "Year,Month,Day,Hour,Minute,Second,v\n2024,1,31,0,5,%1$s,0\n2024,1,31,0,6,%1$s,1\n".formatted(second);
+
+        loadIntoNewTable(writeFile(content)).assertIsSeries("2024-01-31T00:05", 1, 2);
+        assertThatThrownBy(() -> loadIntoNewTable(writeFile(content + "2024,1,31,0,7,30,2\n")))
+                .hasMessageContaining("line 2");
+    }
+
     @Test
     void unpivotsFileWithoutHeader() throws Exception {
         Path file = writeFile(

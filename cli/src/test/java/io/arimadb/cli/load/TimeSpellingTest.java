@@ -114,6 +114,22 @@ class TimeSpellingTest {
         assertThatThrownBy(() -> loadIntoTable(months.schema(), file)).hasMessageContaining("--compact-months");
     }
 
+    @Test
+    void filesOfANewTableShowMonthsTogether() throws Exception {
+        List<Path> files = new ArrayList<>();
+        for (int index = 0; index < LoadPlan.BATCH_FILE_COUNT; index++) {
+            files.add(Files.writeString(directory.resolve(index + ".csv"), "start,v\n202311,0\n202312,1\n"));
+        }
+        assertThatThrownBy(() -> LoadedFile.loadFiles(null, List.of(), List.of(), List.of(), files))
+                .hasMessageContaining("--compact-months");
+
+        files.add(writeFile("start,v\n202401,2\n"));
+
+        assertThat(LoadedFile.loadFiles(null, List.of(), List.of(), List.of(), files)
+                        .rows())
+                .containsOnly("2023-11-01|0", "2023-12-01|1", "2024-01-01|2");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"2.4.517", "1.2.3", "20.40.51", "1234-56-78"})
     void storesCodeThatIsNoDateAsText(String code) throws Exception {

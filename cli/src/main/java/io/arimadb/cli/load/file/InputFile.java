@@ -72,6 +72,11 @@ public interface InputFile {
         return Optional.empty();
     }
 
+    /** Returns whether the file declares a column to hold pandas' periods, which are read as their starts. */
+    default boolean isPeriod(int column) {
+        return false;
+    }
+
     /** Returns the type that holds the values of a column, if the file declares one. */
     default Optional<ColumnType> findColumnType(int column) {
         return Optional.empty();

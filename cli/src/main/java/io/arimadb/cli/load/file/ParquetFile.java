@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class ParquetFile implements InputFile {
     private final String source;
     private final List<String> header = new ArrayList<>();
     private final List<ParquetColumn> columns = new ArrayList<>();
+    private final BitSet periodColumns = new BitSet();
     private List<Row> sample = new ArrayList<>();
     private final boolean isExport;
     private final long byteCount;
@@ -60,6 +62,7 @@ final class ParquetFile implements InputFile {
             header.add(schema.names().get(index));
             columns.add(
                     ParquetColumn.of(index + 1, description.getLast().getText(index), schema, options.parquetTimes));
+            periodColumns.set(index, schema.getArrowField(index + 1).periodFrequency() != null);
         }
         groupRowCounts = readColumns(
                         "SELECT row_group_num_rows::BIGINT FROM parquet_metadata(%s) WHERE column_id = 0 ORDER BY row_group_id"
@@ -108,6 +111,11 @@ final class ParquetFile implements InputFile {
     @Override
     public Optional<ChronoUnit> findDurationUnit(int column) {
         return Optional.ofNullable(columns.get(column).durationUnit());
+    }
+
+    @Override
+    public boolean isPeriod(int column) {
+        return periodColumns.get(column);
     }
 
     @Override

@@ -57,6 +57,10 @@ public record PartitionColumns(List<String> names, List<String> values, boolean 
                 areConfirmed);
     }
 
+    public Optional<String> findValue(String name) {
+        return Optional.of(names.indexOf(name)).filter(index -> index >= 0).map(values::get);
+    }
+
     /** Returns the first {@code columnCount} cells of {@code row}, and then the values. */
     public Row appendTo(Row row, int columnCount) {
         if (values.isEmpty()) {
