@@ -31,21 +31,22 @@ record TransactionCommitter(
 
     /** Commits unless a removal or a unique key conflicts with a concurrent write. A refused commit leaves the transaction open. */
     void commitCheckedStatements(List<TableStatement> statements) {
-        boolean hasLargeDeletion = statements.stream().anyMatch(TransactionMemory::isPackedDeletion)
+        boolean hasNewSeries = statements.stream().anyMatch(TableStatement::hasAddSeries);
+        boolean isLarge = (hasNewSeries || statements.stream().anyMatch(TransactionMemory::isPackedDeletion))
                 && statements.stream()
                                 .mapToLong(TableStatement::getSerializedSize)
                                 .sum()
                         > CatalogRestore.FRAGMENT_BYTES;
-        if (hasLargeDeletion) {
+        if (isLarge) {
             // A staged commit cannot be sent again.
             var _ = advanceChecks(catalog.getLocalState(), statements, _ -> true);
         }
         for (int attempt = 1; ; attempt++) {
             CatalogCommand command =
                     createCommand(uniqueKeys.addSnapshotVersions(removals.addSnapshotVersions(statements)));
-            boolean isStaged = statements.stream().anyMatch(TableStatement::hasAddSeries)
+            boolean isStaged = hasNewSeries
                     ? command.getSerializedSize() > CatalogRestore.FRAGMENT_BYTES
-                    : hasLargeDeletion && command.getSerializedSize() > MAX_UNSTAGED_DELETION_BYTES;
+                    : isLarge && command.getSerializedSize() > MAX_UNSTAGED_DELETION_BYTES;
             try {
                 executeCommit(command, isStaged);
                 return;

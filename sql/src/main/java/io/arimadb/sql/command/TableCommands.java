@@ -61,6 +61,27 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
             }
             return "CREATE TABLE AS";
         }
+        try {
+            return fillTable(create, query, parameters, needsTimeType);
+        } catch (ArimadbException e) {
+            // No other column of the new table is NOT NULL.
+            throw e.getCode() != ErrorCode.NOT_NULL_VIOLATION
+                    ? e
+                    : new ArimadbException(
+                            e.getCode(),
+                            e.getMessage()
+                                    + ": it is the time column of the new table; filter those rows, or write WITH (time_column = '') before AS",
+                            e);
+        }
+    }
+
+    private String fillTable(
+            Statement.CreateTableAs create,
+            PreparedQuery query,
+            List<@Nullable Object> parameters,
+            boolean needsTimeType) {
+        String tableName = create.tableName();
+        List<ResultColumn> columns = query.getColumns();
         InsertCommands inserts = new InsertCommands(engine, context);
         OptionalLong rowCount = needsTimeType
                 ? OptionalLong.empty()

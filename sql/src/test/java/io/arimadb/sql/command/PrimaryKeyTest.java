@@ -368,6 +368,27 @@ class PrimaryKeyTest extends SqlTestBase {
         execute("ROLLBACK");
     }
 
+    @ParameterizedTest
+    @CsvSource({"2501, ", "2500, 23505"})
+    void commitOfOverOneRecordConflictsOnlyWithItsOwnKeys(int otherMeterId, String sqlState) throws SQLException {
+        execute("CREATE TABLE t (meter_id int, ts bigint, PRIMARY KEY (meter_id, ts))");
+        execute("INSERT INTO t SELECT i, 0 FROM generate_series(1, 5000) i");
+        execute("BEGIN; CREATE TABLE u (meter_id text PRIMARY KEY)");
+        execute("INSERT INTO u SELECT repeat('m', 200) || i FROM generate_series(1, 6000) i");
+        execute("INSERT INTO t SELECT 2 * i, 1800 FROM generate_series(1, 2500) i");
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute(other, "INSERT INTO t VALUES (%d, 1800)".formatted(otherMeterId));
+        }
+
+        if (sqlState == null) {
+            execute("COMMIT");
+        } else {
+            assertSqlError(sqlState, () -> execute("COMMIT"));
+        }
+        assertThat(queryRows("SELECT count(*) FROM t WHERE ts = 1800"))
+                .containsExactly(sqlState == null ? "2501" : "1");
+    }
+
     @Test
     void doNothingTakesTheFirstOfVeryManyRowsOfOneKey() throws SQLException {
         execute("CREATE TABLE t (ts bigint PRIMARY KEY, n int, note text)");

@@ -1,9 +1,13 @@
 package io.arimadb.sql.function;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -49,6 +53,25 @@ class FitEachTest extends KeyedTableTestBase {
                     .as(id)
                     .isEqualTo(queryModels("u", options));
         }
+    }
+
+    @Test
+    void nightlyJobOfTheManualKeepsTheForecastsBesideAFailedSeries() throws IOException, SQLException {
+        insertSeries("complete", 200, "true");
+        insertSeries("short", 2, "true");
+        execute(formatCall(""));
+        String statement = Files.readAllLines(Path.of("../docs/manual.md")).stream()
+                .filter(line -> line.startsWith("CREATE TEMPORARY TABLE tonight"))
+                .collect(onlyElement())
+                .replace("feeder_models", "models");
+
+        execute(statement);
+
+        assertThat(queryRows("SELECT series_id, count(forecast), count(error) FROM tonight GROUP BY 1 ORDER BY 1"))
+                .containsExactly("complete|48|0", "short|0|1");
+        execute("DROP TABLE tonight");
+        assertSqlError("23502", () -> execute("CREATE TABLE u AS SELECT * FROM arima_forecast_each('models')"))
+                .hasMessageContaining("WITH (time_column = '')");
     }
 
     @Test
