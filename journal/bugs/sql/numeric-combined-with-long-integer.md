@@ -10,7 +10,7 @@ A cast of an array of bigints to `numeric[]` rounded too. `id < n` on 19 digits 
 **Fix.** `StoredNumerics` calls the functions of `ExactNumbers`. The array functions compare the same keys as `=`. INTERSECT and EXCEPT keep the type of their first branch, and drop the rows of the others that it cannot hold.
 `+`, `-`, `%` and `div` round only their result. No type holds every stored value and every bigint, so UNION, CASE, `coalesce`, `greatest` and the like fail with `22003` for an integer that would be rounded, as an INSERT does.
 
-**Open.** A computed value, such as `id + 0` or `sum(id)`, is still compared as a double. It may be rounded already, and an exact comparison would make `avg(n) >= min(n)` false for some rows.
+A computed value, such as `id + 0` or `sum(id)`, has [its own file](computed-numeric-equals-other-integer.md).
 
 **Test.** `NumericComparisonTest.combinesWithLongIntegers` and `refusesAResultThatWouldRoundAnInteger`.
 

@@ -11,3 +11,18 @@
 **Test.** `ParameterTypeTest.refusesAParameterWhoseTargetColumnsHaveDifferentTypes`.
 
 **Cost.** 0.6.0 accepted the statement, with a parameter of type text. It now needs a cast or a second parameter.
+
+## Other uses of the parameter
+
+**Found by** a model that tested that fix. 0.6.0 has the bug.
+
+**Symptom.** `INSERT INTO t (ts, day) SELECT $1, $1::date` stored midnight in `ts`, also through a subquery or UNION. So did `INSERT INTO t (day, ts) VALUES ($1, $1)` and `UPDATE t SET day = $1, ts = $1`.
+
+**Cause.** A parameter that is a whole result column is typed last, so the cast, a comparison or the other column decided.
+
+**Fix.** `AssignedParameters` raises `42P08`, as PostgreSQL does, unless the parameter's type keeps all that the column would. So `(ts, day) VALUES ($1, $1)`, which PostgreSQL refuses and 0.6.0 stored correctly, still works.
+`SELECT $1::date, $1` stores midnight in PostgreSQL too.
+
+**Test.** `ParameterTypeTest.refusesAParameterWhoseTypeWouldDiscardTheTimeOfDay`.
+
+**Cost.** The refusal depends on types, so it also affects a program whose values were all at midnight. It needs a cast or a second parameter.

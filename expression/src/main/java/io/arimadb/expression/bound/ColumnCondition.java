@@ -12,6 +12,7 @@ import io.arimadb.expression.bound.BoundExpression.IsNull;
 import io.arimadb.expression.bound.BoundExpression.Not;
 import io.arimadb.expression.bound.BoundExpression.Or;
 import io.arimadb.expression.bound.BoundExpression.Parameter;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.RankSet;
@@ -198,12 +199,26 @@ public final class ColumnCondition {
             case NullTest test -> test.matchesNull() ? RankSet.EMPTY : RankSet.ALL;
             case Bound bound -> {
                 Value value = evaluateOperand(bound.operand(), parameterValues, timeZone);
+                if (bound.operator() == ComparisonOperator.EQUAL) {
+                    checkEqualityOperand(value);
+                }
                 RankSet matches = RankSet.findMatches(
                         column.type().pgType(), bound.operator(), value.object(), value.type(), timeZone);
                 // Neither a comparison with NULL nor its negation is ever true.
                 yield bound.isNegated() && value.object() != null ? matches.complement() : matches;
             }
         };
+    }
+
+    /** An exact numeric is a BigDecimal. A computed one is a double, which equals every bigint that rounds to it. */
+    private void checkEqualityOperand(Value operand) {
+        if (column.type().pgType() == PgType.INT8
+                && operand.type() == PgType.NUMERIC
+                && operand.object() instanceof Double computed
+                && Math.abs(computed) >= Casts.MIN_AMBIGUOUS_INTEGER
+                && Math.abs(computed) <= (double) Long.MAX_VALUE) {
+            throw Casts.createInexactComparisonError(Casts.toBigDecimal(computed));
+        }
     }
 
     private static Value evaluateOperand(

@@ -104,6 +104,9 @@ public final class Values {
         if (value instanceof BigDecimal decimal && target.isString()) {
             return decimal.toPlainString();
         }
+        if (value instanceof String text && target.pgType() == PgType.NUMERIC && !target.isDecimal()) {
+            return Casts.parseInexactNumeric(text);
+        }
         return normalizeNumeric(Casts.castValue(value, source.pgType(), target.pgType(), timeZone), target);
     }
 

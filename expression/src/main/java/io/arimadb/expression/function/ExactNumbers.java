@@ -44,6 +44,23 @@ public final class ExactNumbers {
         return exact.doubleValue();
     }
 
+    /** Returns the nearest double of {@code number} for an equality with a computed numeric, or throws if that would round its integer digits. */
+    public static double convertEqualityOperand(String number) {
+        BigDecimal exact = new BigDecimal(number);
+        if (Casts.roundsIntegerDigits(exact)) {
+            throw Casts.createInexactComparisonError(exact);
+        }
+        return exact.doubleValue();
+    }
+
+    /** Returns {@code computed}, or throws if the exact {@code bound} equals it only after its integer digits are rounded. */
+    public static double checkAgainstBound(double computed, String bound) {
+        if (Math.abs(computed) >= Casts.MIN_AMBIGUOUS_INTEGER && computed == Double.parseDouble(bound)) {
+            return convertEqualityOperand(bound);
+        }
+        return computed;
+    }
+
     /** Returns null unless {@code stored} is an integer that an exact numeric can hold. */
     public static @Nullable String findIntegerText(double stored) {
         BigDecimal decimal = Double.isFinite(stored) ? Casts.toBigDecimal(stored) : null;

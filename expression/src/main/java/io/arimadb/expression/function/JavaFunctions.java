@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Primitives;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgInterval;
 import io.arimadb.expression.type.PgType;
 import java.lang.reflect.Method;
@@ -84,7 +85,7 @@ public final class JavaFunctions {
                         getParserName(type),
                         List.of(PgType.TEXT),
                         storageType,
-                        (arguments, timeZone) -> type.parseText((String) arguments[0], timeZone)));
+                        (arguments, timeZone) -> type == PgType.NUMERIC ? (Object) Casts.parseInexactNumeric((String) arguments[0]) : type.parseText((String) arguments[0], timeZone)));
                 functions.add(new ScalarFunction(
                         getFormatterName(type),
                         List.of(storageType),

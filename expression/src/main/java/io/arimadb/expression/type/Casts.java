@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,6 +30,9 @@ public final class Casts {
     private static final int FLOAT_DIGIT_COUNT = 6;
     /** The digits that survive a round trip through a double. */
     public static final int DOUBLE_DIGIT_COUNT = 15;
+
+    /** The least positive double to which two integers round. */
+    public static final double MIN_AMBIGUOUS_INTEGER = 0x1p53;
 
     private Casts() {}
 
@@ -123,6 +127,27 @@ public final class Casts {
                 ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
                 "numeric value %s would be rounded to %s; use bigint or text to keep its digits, or double precision to round it"
                         .formatted(TextValues.quoteForMessage(value.toString()), value.doubleValue()));
+    }
+
+    /** Returns whether the nearest double of {@code value} stands for several integers, and prints as another number. */
+    public static boolean roundsIntegerDigits(BigDecimal value) {
+        return Math.abs(value.doubleValue()) >= MIN_AMBIGUOUS_INTEGER && !fitsInDouble(value);
+    }
+
+    /** Parses {@code text} for a cast to a numeric that is held in a double. An integer that the double would round is refused. */
+    public static double parseInexactNumeric(String text) {
+        Number number = (Number) PgType.NUMERIC.parseText(text, ZoneOffset.UTC);
+        if (number instanceof BigDecimal decimal && decimal.scale() == 0 && roundsIntegerDigits(decimal)) {
+            throw createPrecisionError(decimal);
+        }
+        return number.doubleValue();
+    }
+
+    public static ArimadbException createInexactComparisonError(BigDecimal value) {
+        return new ArimadbException(
+                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                "a computed numeric has %d significant digits, and cannot be compared exactly at %s; compare a column itself, compute in bigint or numeric(38), or cast to double precision to round"
+                        .formatted(DOUBLE_DIGIT_COUNT, value.toPlainString()));
     }
 
     public static boolean isFinite(Number number) {

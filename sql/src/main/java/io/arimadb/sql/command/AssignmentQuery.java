@@ -8,6 +8,7 @@ import io.arimadb.expression.token.Token;
 import io.arimadb.expression.token.Tokenizer;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.AssignedParameters;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
@@ -61,7 +62,7 @@ final class AssignmentQuery {
         for (Statement.Assignment assignment : statement.assignments()) {
             int index = leadingColumns.size() + schema.getColumnIndex(assignment.columnName());
             values.set(index, "(" + assignment.sql() + ")");
-            inferParameterType(assignment.sql(), ColumnTypes.getDeclaredType(columns.get(index)), parameterTypes);
+            inferParameterType(assignment.sql(), ColumnTypes.getDeclaredType(columns.get(index)), declaredTypes, parameterTypes);
         }
         String sql = "SELECT %s FROM %s WHERE (%s)".formatted(String.join(", ", values), from, statement.condition());
         query = ObjectAssignments.selectOids(
@@ -110,13 +111,15 @@ final class AssignmentQuery {
     }
 
     /** An undeclared parameter that is a whole value has the type of its column. */
-    private static void inferParameterType(String sql, PgType columnType, List<PgType> parameterTypes) {
+    private static void inferParameterType(String sql, PgType columnType, List<PgType> declaredTypes, List<PgType> parameterTypes) {
         List<Token> tokens = Tokenizer.tokenize(sql);
         if (tokens.size() == 1 && tokens.getFirst().kind() == Token.Kind.PARAMETER) {
             int index = Integer.parseInt(tokens.getFirst().value()) - 1;
             parameterTypes.addAll(Collections.nCopies(Math.max(0, index + 1 - parameterTypes.size()), PgType.UNKNOWN));
             if (parameterTypes.get(index) == PgType.UNKNOWN) {
                 parameterTypes.set(index, columnType);
+            } else if (AssignedParameters.isUndeclared(index + 1, declaredTypes)) {
+                AssignedParameters.checkType(index + 1, parameterTypes.get(index), columnType);
             }
         }
     }

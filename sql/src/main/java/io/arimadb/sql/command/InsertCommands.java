@@ -1,6 +1,5 @@
 package io.arimadb.sql.command;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
@@ -12,6 +11,7 @@ import io.arimadb.expression.token.Token;
 import io.arimadb.expression.token.Tokenizer;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.AssignedParameters;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
@@ -22,8 +22,10 @@ import io.arimadb.sql.statement.Statement;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +63,27 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
                         row.get(index), ColumnTypes.getDeclaredType(columns.get(index))));
             }
         }
-        return new ExpressionEvaluator(engine, context, operands, declaredTypes)
+        Plan plan = new ExpressionEvaluator(engine, context, operands, declaredTypes)
                 .createPlan(
                         insert,
                         values -> formatTag(destination.writeRows(
                                 values.getParameters(), consumer -> writeValues(insert, values, consumer))));
+        for (List<ExpressionEvaluator.Operand> row : Lists.partition(operands, fieldCount)) {
+            checkRepeatedParameters(row, declaredTypes, plan.parameterTypes());
+        }
+        return plan;
+    }
+
+    private static void checkRepeatedParameters(
+            List<ExpressionEvaluator.Operand> row, List<PgType> declaredTypes, List<PgType> parameterTypes) {
+        Set<Integer> assignedIndexes = new HashSet<>();
+        for (ExpressionEvaluator.Operand operand : row) {
+            if (operand.expression() instanceof Expression.Parameter(int index)
+                    && AssignedParameters.isUndeclared(index + 1, declaredTypes)
+                    && !assignedIndexes.add(index)) {
+                AssignedParameters.checkType(index + 1, parameterTypes.get(index), operand.contextType());
+            }
+        }
     }
 
     private long writeValues(
@@ -122,9 +140,7 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
         boolean hasUndeclaredParameter = Tokenizer.tokenize(sql).stream()
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
                 .map(token -> Ints.tryParse(token.value()))
-                .anyMatch(number -> number != null
-                        && number > 0
-                        && Iterables.get(declaredTypes, number - 1, PgType.UNKNOWN) == PgType.UNKNOWN);
+                .anyMatch(number -> number != null && number > 0 && AssignedParameters.isUndeclared(number, declaredTypes));
         if (!hasUndeclaredParameter) {
             return declaredTypes;
         }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undeclared parameter has the type of its first use, as in PostgreSQL 15. */
 class ParameterTypeTest extends SqlTestBase {
@@ -63,11 +63,32 @@ class ParameterTypeTest extends SqlTestBase {
         assertThat(describeParameter(sql)).isEqualTo(expectedType);
     }
 
-    @Test
-    @ExpectedToFail(value = "the cast types the parameter first", withExceptions = AssertionError.class)
-    void targetColumnPrecedesALaterCast() throws Exception {
-        assertThat(describeParameter("INSERT INTO t (ts, day) SELECT $1, $1::date"))
-                .isEqualTo(PgType.TIMESTAMPTZ);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO t (ts, day) SELECT $1, $1::date",
+                "INSERT INTO t (ts) SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM t WHERE day = $1)",
+                "INSERT INTO t (ts, day) SELECT $1, $1::date UNION ALL SELECT ts, day FROM t",
+                "INSERT INTO t (ts, day) SELECT a::timestamptz, b FROM (SELECT $1 AS a, $1::date AS b) AS s",
+                "INSERT INTO t (ts, day) SELECT a::timestamptz, b FROM (VALUES ($1, $1::date)) AS s (a, b)",
+                "INSERT INTO t (day, ts) VALUES ($1, $1)",
+                "UPDATE t SET day = $1, ts = $1"
+            })
+    void refusesAParameterWhoseTypeWouldDiscardTheTimeOfDay(String sql) throws Exception {
+        assertRefusesParameter(sql);
+    }
+
+    /** PostgreSQL refuses some of them, but no value loses a part. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        INSERT INTO t (ts, price) SELECT now(), $1 WHERE $1 > 0                     | INT4
+        INSERT INTO t (ts) SELECT $1 UNION ALL SELECT ts FROM t                     | TIMESTAMPTZ
+        INSERT INTO t (ts) SELECT a::timestamptz FROM (SELECT $1 AS a) AS s         | TEXT
+        INSERT INTO t (ts, day) VALUES ($1, $1)                                     | TIMESTAMPTZ
+        UPDATE t SET ts = $1, day = $1                                              | TIMESTAMPTZ
+        """)
+    void acceptsAParameterWhoseTypeKeepsEachAssignedValue(String sql, PgType expectedType) throws Exception {
+        assertThat(describeParameter(sql)).isEqualTo(expectedType);
     }
 
     @Test
@@ -75,9 +96,12 @@ class ParameterTypeTest extends SqlTestBase {
         execute("CREATE TABLE periods (ts timestamp, end_time timestamp)");
         assertThat(describeParameter("INSERT INTO periods SELECT $1, $1")).isEqualTo(PgType.TIMESTAMP);
 
+        assertRefusesParameter("INSERT INTO t (day, ts) SELECT $1, $1");
+    }
+
+    private static void assertRefusesParameter(String sql) throws Exception {
         try (WireClient client = WireClient.openSession()) {
-            client.sendBytes(
-                    encodeMessage('P', "", "INSERT INTO t (day, ts) SELECT $1, $1", (short) 0), encodeMessage('S'));
+            client.sendBytes(encodeMessage('P', "", sql, (short) 0), encodeMessage('S'));
             var response = client.readMessage();
             assertThat(response.getSummary()).isEqualTo("E:42P08");
             assertThat(new String(response.payload(), UTF_8)).contains("for parameter $1,");

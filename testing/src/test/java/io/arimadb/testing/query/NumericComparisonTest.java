@@ -140,10 +140,54 @@ class NumericComparisonTest {
         assertThat(servers.compareQuery(sql).actual().toString()).contains("22003");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ts FROM compared WHERE id + 0 = 871687120000000011",
+                "SELECT ts FROM compared WHERE 871687120000000011.0 > id::numeric",
+                "SELECT ts FROM compared WHERE abs(id) IN (0, 871687120000000011)",
+                "SELECT ts FROM compared WHERE id * 1 = ANY (ARRAY[871687120000000011])",
+                "SELECT ts FROM compared WHERE id + 0 IN (SELECT n FROM compared_integers)",
+                "SELECT ts FROM compared GROUP BY ts HAVING sum(id) = 871687120000000011",
+                "SELECT n FROM compared JOIN compared_integers ON id + 0 = n",
+                "SELECT n FROM compared_integers WHERE n = (SELECT id + 0 FROM compared WHERE ts = 1)",
+                "SELECT n FROM compared_integers EXCEPT SELECT id + 0 FROM compared",
+                "SELECT array_position(ARRAY[id + 0], 871687120000000011) FROM compared",
+                "SELECT n::text::numeric FROM compared_integers"
+            })
+    void refusesToRoundAnIntegerToAComputedNumeric(String sql) throws SQLException {
+        for (int minFragmentRows : List.of(-1, 0)) {
+            servers.executeOnEach("SET min_fragment_rows = " + minFragmentRows, "");
+            assertThat(servers.compareQuery(sql).actual().toString()).contains("22003");
+        }
+    }
+
     @Test
-    @ExpectedToFail(value = "a computed numeric is compared as a double", withExceptions = AssertionError.class)
-    void comparesAComputedNumericExactly() throws SQLException {
-        assertEqualRows(-1, List.of(SELECT_IDS.formatted("id + 0 = 871687120000000011")));
+    void refusesADeleteThatWouldRoundAnIntegerToAComputedNumeric() {
+        ServerPair.Comparison deletion = servers.compareUpdate("DELETE FROM compared WHERE id + 0 = 871687120000000011");
+
+        assertThat(deletion.actual().toString()).contains("22003");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void comparesAComputedNumericWhereNoIntegerIsRounded(int minFragmentRows) throws SQLException {
+        assertEqualRows(
+                minFragmentRows,
+                List.of(
+                        SELECT_IDS.formatted("id + 0 = 871687120000000100"),
+                        SELECT_IDS.formatted("id + 0 IN (1, 871687120000000100)"),
+                        SELECT_IDS.formatted("id + 0 < 9223372036854775807"),
+                        SELECT_IDS.formatted("ts = id + 9"),
+                        SELECT_IDS.formatted("id + 0 IN (SELECT n FROM compared_integers WHERE ts IN (2, 4))"),
+                        "SELECT ts FROM compared_integers WHERE n = 871687120000000011.0",
+                        "SELECT ts FROM compared_integers GROUP BY ts HAVING avg(n) >= min(n) ORDER BY ts"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a computed numeric has 15 significant digits", withExceptions = AssertionError.class)
+    void comparesAllDigitsOfAComputedNumeric() throws SQLException {
+        assertEqualRows(-1, List.of(SELECT_IDS.formatted("id + 1 = id"), SELECT_IDS.formatted("id + 0 < (SELECT n FROM compared_integers WHERE ts = 1)")));
     }
 
     /** The scan evaluates the subquery once, and compares the column with its value. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
@@ -13,6 +14,7 @@ import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
+import io.arimadb.sql.query.AssignedParameters;
 import io.arimadb.sql.query.HeapSize;
 import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.ResultColumn;
@@ -48,6 +50,7 @@ final class Compiler implements Environment {
     private final StatementScope scope;
     private final PlanningMemory memory;
     private final List<PgType> parameterTypes;
+    private final SetMultimap<Integer, PgType> resultTypesByParameter = LinkedHashMultimap.create();
     private final Map<String, Source> sources = new LinkedHashMap<>();
     private final Map<String, String> sourceNamesByLocation = new HashMap<>();
 
@@ -99,20 +102,23 @@ final class Compiler implements Environment {
                 return QueryTranslator.translateAssignments(copy, targetTypes, compiler);
             });
             memory.addBytes(keptBytes - memory.getKeptBytes());
-            assignments.ifPresent(Compiler::checkConsistentTypes);
+            if (!targetTypes.isEmpty()) {
+                assignments.ifPresent(compiler::checkAssignedTypes);
+            }
         }
         return compiler.parameterTypes;
     }
 
-    private static void checkConsistentTypes(SetMultimap<Integer, PgType> typesByParameter) {
-        for (int number : typesByParameter.keySet()) {
-            if (typesByParameter.get(number).size() > 1) {
-                throw new ArimadbException(
-                        ErrorCode.AMBIGUOUS_PARAMETER,
-                        "inconsistent types deduced for parameter $%d, whose target columns have different types; cast it, or use one parameter for each column"
-                                .formatted(number));
+    private void checkAssignedTypes(SetMultimap<Integer, PgType> columnTypesByParameter) {
+        columnTypesByParameter.forEach((number, columnType) -> {
+            PgType parameterType = getParameterType(number);
+            if (parameterType != columnType && columnTypesByParameter.get(number).size() > 1) {
+                throw AssignedParameters.createConflictError(number, parameterType, columnType);
             }
-        }
+            AssignedParameters.checkType(number, parameterType, columnType);
+        });
+        List<PgType> types = getParameterTypes();
+        resultTypesByParameter.forEach((number, columnType) -> AssignedParameters.checkType(number, types.get(number - 1), columnType));
     }
 
     StatementScope getScope() {
@@ -249,6 +255,11 @@ final class Compiler implements Environment {
         if (getParameterType(number) == PgType.UNKNOWN) {
             parameterTypes.set(number - 1, type);
         }
+    }
+
+    @Override
+    public void addResultParameter(int number, PgType columnType) {
+        resultTypesByParameter.put(number, columnType);
     }
 
     /**

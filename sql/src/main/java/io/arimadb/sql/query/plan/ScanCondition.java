@@ -38,7 +38,7 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
         List<Node> operands = new ArrayList<>();
         Optional<ColumnCondition> untyped = analyzeTerm(term, columns, block, operand -> {
             operands.add(operand);
-            return createParameter(operands.size() - 1, PgType.UNKNOWN);
+            return createParameter(operands.size() - 1, SqlType.of(PgType.UNKNOWN));
         });
         if (untyped.isEmpty() || !forms.contains(untyped.get().getForm())) {
             return Optional.empty();
@@ -55,14 +55,9 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
             if (constant.isEmpty()) {
                 return Optional.empty();
             }
-            // The ranks compare a stored numeric with a bigint exactly, without the conversion that the translator
-            // would add.
-            PgType type = constant.get().type() == PgType.INT8
-                            && untyped.get().getColumn().type().equals(SqlType.STORED_NUMERIC)
-                    ? PgType.NUMERIC
-                    : constant.get().type();
+            SqlType type = getOperandType(constant.get().type(), untyped.get().getColumn().type());
             parameters.add(createParameter(
-                    constants.size(), parsesStrings && SqlType.of(type).isString() ? PgType.UNKNOWN : type));
+                    constants.size(), parsesStrings && type.isString() ? SqlType.of(PgType.UNKNOWN) : type));
             constants.add(constant.get());
         }
         Iterator<Parameter> remaining = parameters.iterator();
@@ -82,8 +77,18 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
         return constants.get(Integer.parseInt(parameter.name()));
     }
 
-    private static Parameter createParameter(int index, PgType type) {
-        return new Parameter(Integer.toString(index), SqlType.of(type));
+    /** The ranks compare a numeric with a bigint themselves, so the result is a type for which the translator adds no conversion. */
+    private static SqlType getOperandType(PgType constantType, SqlType columnType) {
+        if (constantType == PgType.INT8 && columnType.equals(SqlType.STORED_NUMERIC)) {
+            return SqlType.of(PgType.NUMERIC);
+        }
+        return constantType == PgType.NUMERIC && columnType.pgType() == PgType.INT8
+                ? SqlType.ofDecimal(0)
+                : SqlType.of(constantType);
+    }
+
+    private static Parameter createParameter(int index, SqlType type) {
+        return new Parameter(Integer.toString(index), type);
     }
 
     private static Optional<ColumnCondition> analyzeTerm(

@@ -109,7 +109,9 @@ final class Comparisons {
                             .toList(),
                     "OR");
         }
+        Expr commonValue = Expr.of("", common.get());
         List<Expr> values = Stream.concat(Stream.of(operand), candidates.stream())
+                .map(value -> ComputedNumerics.convertEqualityOperand(value, commonValue))
                 .map(value -> Coercions.castForComparison(value, common.get()))
                 .toList();
         return Expr.of(

@@ -27,4 +27,7 @@ public interface Environment {
 
     /** Sets the type of a parameter, unless it has one. */
     void inferParameterType(int number, PgType type);
+
+    /** Reports that a parameter, which had no type where the query uses it, is a whole result column of {@code columnType}. */
+    void addResultParameter(int number, PgType columnType);
 }

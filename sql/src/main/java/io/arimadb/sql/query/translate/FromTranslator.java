@@ -135,6 +135,7 @@ public final class FromTranslator {
         List<Query.Column> renamed = QueryTranslator.renameColumns(query, table.getTexts("column_name_alias"))
                 .columns();
         List<SqlType> types = query.getTypes();
+        QueryTranslator.reportResultParameters(Lists.transform(renamed, Query.Column::value), types, scope);
         Set<String> usedNames = new HashSet<>();
         StringJoiner sqlNames = new StringJoiner(", ", "(", ")");
         List<Query.Column> columns = new ArrayList<>();
@@ -188,6 +189,7 @@ public final class FromTranslator {
         List<SqlType> types = IntStream.range(0, columnCount)
                 .mapToObj(index -> Coercions.getCommonType(Lists.transform(rows, row -> row.get(index)), "VALUES"))
                 .toList();
+        rows.forEach(row -> QueryTranslator.reportResultParameters(row, types, scope));
         return new Query(
                 rows.stream()
                         .map(row -> Expr.joinSql(

@@ -10,6 +10,7 @@ import io.arimadb.sql.query.syntax.ViewLiterals;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Translates literals and parameters. A literal is read by its {@link PgType}, never by DuckDB's more lenient rules. */
 public final class Literals {
@@ -109,6 +110,13 @@ public final class Literals {
             environment.inferParameterType(number, type.pgType());
             return CastTranslator.castValue(createParameter(name, environment.getParameterType(number)), type);
         });
+    }
+
+    /** Returns the number of the parameter that {@code value} is, if it had no type when it was translated. */
+    static OptionalInt findUntypedParameter(Expr value) {
+        return value.isUntyped() && value.tree() instanceof BoundExpression.Parameter parameter
+                ? OptionalInt.of(Integer.parseInt(parameter.name().substring(PARAMETER_PREFIX.length())))
+                : OptionalInt.empty();
     }
 
     static Expr createParameter(String name, PgType type) {

@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -46,11 +46,9 @@ public final class QueryTranslator {
             Node statement, List<PgType> targetTypes, Environment environment) {
         SetMultimap<Integer, PgType> typesByParameter = LinkedHashMultimap.create();
         var _ = translateQuery(statement, Scope.createRoot(environment)).convertColumns((column, index) -> {
-            if (column.tree() instanceof BoundExpression.Parameter parameter
-                    && column.isUntyped()
-                    && index < targetTypes.size()) {
-                int number = Integer.parseInt(parameter.name().substring(Literals.PARAMETER_PREFIX.length()));
-                typesByParameter.put(number, targetTypes.get(index));
+            OptionalInt number = Literals.findUntypedParameter(column);
+            if (number.isPresent() && index < targetTypes.size()) {
+                typesByParameter.put(number.getAsInt(), targetTypes.get(index));
                 return CastTranslator.castValue(column, SqlType.of(targetTypes.get(index)));
             }
             return column;
@@ -131,6 +129,15 @@ public final class QueryTranslator {
         return new Query(query.sql(), columns);
     }
 
+    /** Reports the untyped parameters in {@code row}, whose values are converted to {@code columnTypes}. */
+    static void reportResultParameters(List<Expr> row, List<SqlType> columnTypes, Scope scope) {
+        for (int index = 0; index < row.size(); index++) {
+            PgType columnType = columnTypes.get(index).pgType();
+            Literals.findUntypedParameter(row.get(index))
+                    .ifPresent(number -> scope.environment().addResultParameter(number, columnType));
+        }
+    }
+
     static String formatSelectList(List<Query.Column> columns) {
         return IntStream.range(0, columns.size())
                 .mapToObj(index -> columns.get(index).value().sql() + " AS result_" + index)
@@ -150,6 +157,7 @@ public final class QueryTranslator {
         List<SqlType> types = findCommonTypes(branches, operation).stream()
                 .map(type -> scope.depth() == 1 ? type.getDisplayType() : type)
                 .toList();
+        branches.forEach(branch -> reportResultParameters(Lists.transform(branch.columns(), Query.Column::value), types, scope));
         // The SQL of each column is its position, which is how the ORDER BY clause must refer to it.
         List<Query.Column> columns = IntStream.range(0, types.size())
                 .mapToObj(index -> new Query.Column(
@@ -157,8 +165,10 @@ public final class QueryTranslator {
                         Expr.of(Integer.toString(index + 1), types.get(index))))
                 .toList();
         String sql = branches.stream()
-                .map(branch -> branch.convertColumns((column, index) ->
-                        StoredNumerics.castToCommonType(column, types.get(index), listValues(branches, index))))
+                .map(branch -> branch.convertColumns((column, index) -> StoredNumerics.castToCommonType(
+                        operation.equals("UNION") ? column : ComputedNumerics.convertEqualityOperand(column, Expr.of("", types.get(index))),
+                        types.get(index),
+                        listValues(branches, index))))
                 .map(branch -> "(" + branch.sql() + ")")
                 .collect(joining(" " + operation + (node.isTrue("setop_all") ? " ALL " : " ")));
         return new Query(

@@ -101,9 +101,7 @@ final class StoredNumerics {
 
     /** Converts the two {@code operands}, each an array or an element, of a function that only tests their elements for equality. */
     static List<Expr> convertToEqualityKeys(List<Expr> operands) {
-        if (operands.size() != 2
-                || operands.stream().anyMatch(Expr::isUntyped)
-                || !needsConversion(getElement(operands.getFirst()), getElement(operands.getLast()))) {
+        if (operands.size() != 2 || operands.stream().anyMatch(Expr::isUntyped)) {
             return operands;
         }
         return List.of(
@@ -128,7 +126,7 @@ final class StoredNumerics {
     /** Converts {@code value} for the comparison {@code value operator other}. */
     private static Expr convertOperand(Expr value, ComparisonOperator operator, Expr other) {
         if (!needsConversion(value, other)) {
-            return value;
+            return ComputedNumerics.convertOperand(value, operator, other);
         }
         if (!isStored(value)) {
             return convertExactNumber(value, operator);
@@ -174,7 +172,7 @@ final class StoredNumerics {
     }
 
     /** Applies {@code template} to {@code number}. A call of Java is slow, so the short values of a column are cast instead. */
-    private static Expr convertNumber(Expr number, String template, SqlType type) {
+    static Expr convertNumber(Expr number, String template, SqlType type) {
         Expr converted = createCall(template, type, number);
         if (!(number.tree() instanceof BoundExpression.ColumnReference
                 || number.tree() instanceof BoundExpression.InputColumn)) {
@@ -189,7 +187,7 @@ final class StoredNumerics {
                 converted);
     }
 
-    private static Expr createCall(String template, SqlType type, Expr... arguments) {
+    static Expr createCall(String template, SqlType type, Expr... arguments) {
         List<Expr> operands = List.of(arguments);
         return Expr.of(
                 new BoundExpression.FunctionCall(

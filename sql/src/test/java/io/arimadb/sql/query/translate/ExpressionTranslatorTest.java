@@ -140,6 +140,11 @@ class ExpressionTranslatorTest {
         }
 
         @Override
+        public void addResultParameter(int number, PgType columnType) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void inferParameterType(int number, PgType type) {
             throw new UnsupportedOperationException();
         }

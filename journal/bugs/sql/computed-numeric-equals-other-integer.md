@@ -1,0 +1,20 @@
+# A computed numeric equaled another long integer
+
+**Found by** the models that fixed [the comparisons of stored numerics](numeric-combined-with-long-integer.md).
+
+**Symptom.** `WHERE id + 0 = 871687120000000011` matched the stored 871687120000000000, also in a DELETE. A cast of that integer from text to `numeric` gave the latter.
+
+**Cause.** The integer was rounded to the type of the computed value, a double.
+
+**Fix.** That double may be rounded already, so no exact result exists, and `ComputedNumerics` fails with `22003` instead. A literal or parameter fails only for a row that ties with it, under any operator.
+Any other operand of an equality fails if its double would round it, which keeps joins and IN subqueries hashed. A scan cannot see which rows tie, so it refuses an equality of a `bigint` column with a computed value above 2^53.
+The cast from text refuses an integer that it would round, as COPY does.
+
+**Rejected on paper.** Comparing the double as the number that it prints as would make `avg(n) >= min(n)` false, and `n / 1.0 = n` too, without an error. Failing in the arithmetic would refuse every large sum or product.
+
+**Open.** The result itself has 15 digits, so `id + 1 = id` can be true. `<` and `>` with a `bigint` column or subquery still compare doubles: a check of both operands would turn range joins into nested loops.
+
+**Tests.** `NumericComparisonTest.refusesToRoundAnIntegerToAComputedNumeric` and the two tests after it. `comparesAllDigitsOfAComputedNumeric` is expected to fail.
+
+**Cost.** A statement that matched such integers approximately now needs a cast to `double precision`. Until cluster version 3, the coordinator computes these comparisons. It always computes `IN` of a `bigint` with a subquery of computed numerics.
+@COST@
