@@ -8,8 +8,6 @@
 
 **Fix.** Both check now. So do the other loops that are not linear: the search of `split_part`, the sort of a window, and a regular expression whose groups backtrack without reading a character, such as `(|)(|)...`.
 
-**Open.** All statements share one queue, so such a query delays the others until it is canceled. With a queue for each user, two of them would also take the thread that is kept for searches.
-
 **Test.** `LikePatternsTest` and `InterruptionTest`. The sort has none.
 
 **Cost.** A regular expression with three groups took 4.0 and 4.1 s against 3.5 s on 3 million rows, on a busy machine.

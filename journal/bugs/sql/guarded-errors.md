@@ -57,5 +57,6 @@ outer rows of a subquery in memory. A query of 40 guarded subqueries took twice 
 if the statement has a subquery in an expression, where DuckDB would no longer match such a column with its grouping key. A query with a computed column in FROM is now translated twice, and runs twice for a real error.
 `GuardedEvaluationTest.outerQueryGuardsAColumnOfItsFromItem` shows it.
 
-**Still open.** A column that holds intervals or a record is not deferred, as a model found by comparing with PostgreSQL. The manual lists the exception, and
-`GuardedEvaluationTest.outerQueryGuardsAnIntervalColumnOfItsFromItem` is expected to fail.
+**Narrowed again.** Intervals were not deferred, as a model found by comparing with PostgreSQL, and now are. So are the columns of a statement with a subquery in an expression, unless that reads one or needs a guard.
+Deferring beside a guarded subquery broke a query that had worked: each term gets a CASE of the earlier ones, and one with `count(*)` cannot move into the subquery. Such a statement is translated a third time, without deferral.
+`outerQueryGuardsAnIntervalColumnOfItsFromItem` and `outerQueryWithASubqueryGuardsAColumnOfItsFromItem` show both, and `outerQueryGuardsAColumnThatItsSubqueryReads` is expected to fail.

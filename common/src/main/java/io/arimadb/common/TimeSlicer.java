@@ -53,6 +53,12 @@ public final class TimeSlicer implements AutoCloseable {
         }
     }
 
+    /** Lets a long loop respond to cancellation, and to the expiry of its turn if it has one. */
+    public static void checkInterruptedAndYield() {
+        Blocking.checkInterrupted();
+        yieldIfExpired();
+    }
+
     /** Returns a number that stays the same only while the work of {@code queueKey}, or all work, is blocked. */
     public long sumProcessorNanos(Object queueKey) {
         return executor.sumProcessorNanos(queueKey)

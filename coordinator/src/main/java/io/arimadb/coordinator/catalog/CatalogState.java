@@ -256,6 +256,21 @@ public final class CatalogState {
         return new CatalogState(builder);
     }
 
+    /** Returns this state, in which the table {@code name}, if it exists, also has its grants of the {@code later} state. */
+    public CatalogState withLaterGrants(String name, CatalogState later) {
+        Optional<TableSnapshot> granted = findTable(name)
+                .flatMap(table -> later.findTable(name, table.id())
+                        .map(TableSnapshot::grants)
+                        .filter(grants -> !table.grants().containsAll(grants))
+                        .map(grants -> table.withGrants(table.grants().plusAll(grants))));
+        if (granted.isEmpty()) {
+            return this;
+        }
+        StateBuilder builder = new StateBuilder(this);
+        builder.putTable(granted.get());
+        return new CatalogState(builder);
+    }
+
     /** Returns the workers that hold a block of a table, a retired block or an uncommitted one; empty for any other block. */
     public List<Integer> getReplicas(BlockId blockId) {
         return blocks.replicas().getOrDefault(blockId, List.of());

@@ -633,7 +633,7 @@ final class BlockTransaction implements Transaction {
         checkUsable();
         PendingRows pending = buffers.findRows(tableName).orElse(null);
         if (pending == null || !pending.isChecked(privilege)) {
-            CatalogState state = previewTable(readSnapshot(), tableName);
+            CatalogState state = previewTable(reader.readStateWithGrants(tableName), tableName);
             state.checkPrivilege(user, state.getTable(tableName), privilege);
             pending = buffers.openRows(state.getTable(tableName));
             pending.markChecked(privilege);

@@ -34,6 +34,17 @@ final class TransactionReader implements AutoCloseable {
         return snapshot != null ? snapshot.state() : state;
     }
 
+    /** As {@link #readState}. A held snapshot first receives the later grants on {@code tableName}, and keeps them for the replay of its statements. */
+    CatalogState readStateWithGrants(String tableName) {
+        CatalogState state = readState(Function.identity());
+        if (snapshot == null) {
+            return state;
+        }
+        // The read has brought the local state up to date.
+        snapshot = new HeldSnapshot(state.withLaterGrants(tableName, catalog.getLocalState()), snapshot.pins());
+        return snapshot.state();
+    }
+
     boolean isSnapshotHeld() {
         return snapshot != null;
     }

@@ -2,8 +2,8 @@ package io.arimadb.expression.evaluator;
 
 import com.google.common.base.CharMatcher;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TimeSlicer;
 
 /** LIKE, with a backslash as the escape character. */
 final class LikePatterns {
@@ -31,7 +31,7 @@ final class LikePatterns {
                 textIndex += Character.charCount(codePoint);
                 patternIndex = pattern.offsetByCodePoints(literalIndex, 1);
             } else if (retryPatternIndex >= 0) {
-                Blocking.checkInterrupted();
+                TimeSlicer.checkInterruptedAndYield();
                 retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;

@@ -1,6 +1,6 @@
 package io.arimadb.expression.evaluator;
 
-import io.arimadb.common.Blocking;
+import io.arimadb.common.TimeSlicer;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.bound.Expressions;
@@ -108,7 +108,7 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
         long charCount = 0;
         try {
             for (int row : rows) {
-                Blocking.checkInterrupted();
+                TimeSlicer.checkInterruptedAndYield();
                 Object value = function.evaluateRow(batch, row);
                 Values.appendValue(values, type, value);
                 if (value instanceof String text) {

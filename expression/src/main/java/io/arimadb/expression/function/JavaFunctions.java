@@ -85,7 +85,9 @@ public final class JavaFunctions {
                         getParserName(type),
                         List.of(PgType.TEXT),
                         storageType,
-                        (arguments, timeZone) -> type == PgType.NUMERIC ? (Object) Casts.parseInexactNumeric((String) arguments[0]) : type.parseText((String) arguments[0], timeZone)));
+                        (arguments, timeZone) -> type == PgType.NUMERIC
+                                ? (Object) Casts.parseInexactNumeric((String) arguments[0])
+                                : type.parseText((String) arguments[0], timeZone)));
                 functions.add(new ScalarFunction(
                         getFormatterName(type),
                         List.of(storageType),

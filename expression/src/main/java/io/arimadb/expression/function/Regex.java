@@ -8,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TimeSlicer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -247,16 +248,33 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
     }
 
     /** Backtracking can take exponential time, and {@link Matcher} ignores interrupts. */
-    private record InterruptibleText(String text) implements CharSequence {
+    private static final class InterruptibleText implements CharSequence {
+        /** A check of the time slice is slow beside the matching of one character. */
+        private static final int CALLS_PER_YIELD = 1024;
+
+        private final String text;
+        private int callCount;
+
+        InterruptibleText(String text) {
+            this.text = text;
+        }
+
+        private void checkInterruptedAndYield() {
+            Blocking.checkInterrupted();
+            if (++callCount % CALLS_PER_YIELD == 0) {
+                TimeSlicer.yieldIfExpired();
+            }
+        }
+
         @Override
         public char charAt(int index) {
-            Blocking.checkInterrupted();
+            checkInterruptedAndYield();
             return text.charAt(index);
         }
 
         @Override
         public int length() {
-            Blocking.checkInterrupted();
+            checkInterruptedAndYield();
             return text.length();
         }
 

@@ -9,8 +9,8 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TimeSlicer;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.token.TypeName;
@@ -91,7 +91,7 @@ final class TextFunctions {
         for (int index = text.indexOf(delimiter.charAt(0));
                 index >= 0;
                 index = text.indexOf(delimiter.charAt(0), Math.max(start, index + 1))) {
-            Blocking.checkInterrupted();
+            TimeSlicer.checkInterruptedAndYield();
             if (text.startsWith(delimiter, index)) {
                 parts.add(text.substring(start, index));
                 start = index + delimiter.length();

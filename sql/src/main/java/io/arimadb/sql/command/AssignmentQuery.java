@@ -62,7 +62,8 @@ final class AssignmentQuery {
         for (Statement.Assignment assignment : statement.assignments()) {
             int index = leadingColumns.size() + schema.getColumnIndex(assignment.columnName());
             values.set(index, "(" + assignment.sql() + ")");
-            inferParameterType(assignment.sql(), ColumnTypes.getDeclaredType(columns.get(index)), declaredTypes, parameterTypes);
+            inferParameterType(
+                    assignment.sql(), ColumnTypes.getDeclaredType(columns.get(index)), declaredTypes, parameterTypes);
         }
         String sql = "SELECT %s FROM %s WHERE (%s)".formatted(String.join(", ", values), from, statement.condition());
         query = ObjectAssignments.selectOids(
@@ -111,7 +112,8 @@ final class AssignmentQuery {
     }
 
     /** An undeclared parameter that is a whole value has the type of its column. */
-    private static void inferParameterType(String sql, PgType columnType, List<PgType> declaredTypes, List<PgType> parameterTypes) {
+    private static void inferParameterType(
+            String sql, PgType columnType, List<PgType> declaredTypes, List<PgType> parameterTypes) {
         List<Token> tokens = Tokenizer.tokenize(sql);
         if (tokens.size() == 1 && tokens.getFirst().kind() == Token.Kind.PARAMETER) {
             int index = Integer.parseInt(tokens.getFirst().value()) - 1;

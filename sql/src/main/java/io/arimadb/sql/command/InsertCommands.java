@@ -140,7 +140,8 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
         boolean hasUndeclaredParameter = Tokenizer.tokenize(sql).stream()
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
                 .map(token -> Ints.tryParse(token.value()))
-                .anyMatch(number -> number != null && number > 0 && AssignedParameters.isUndeclared(number, declaredTypes));
+                .anyMatch(number ->
+                        number != null && number > 0 && AssignedParameters.isUndeclared(number, declaredTypes));
         if (!hasUndeclaredParameter) {
             return declaredTypes;
         }

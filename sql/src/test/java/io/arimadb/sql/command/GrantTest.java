@@ -109,6 +109,28 @@ class GrantTest extends SqlTestBase {
         assertThat(queryRows("SELECT ts FROM t")).containsExactly("1");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "INSERT INTO u VALUES (2, 2, 2)                                   | 3",
+                "UPDATE u SET v = 7                                               | 7",
+                "INSERT INTO u VALUES (1, 1, 0) ON CONFLICT (meter, ts) DO UPDATE SET v = 9 | 9",
+                "DELETE FROM u WHERE v = 1                                        | 0"
+            })
+    void repeatableReadSeesALaterGrantButNoLaterRows(String statement, int expectedSum) throws SQLException {
+        String sum = "SELECT coalesce(sum(v), 0) FROM u";
+        execute(
+                "CREATE TABLE u (meter int, ts bigint, v int, PRIMARY KEY (meter, ts)); INSERT INTO u VALUES (1, 1, 1)");
+        execute(loader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE u");
+        execute("GRANT INSERT, DELETE ON u TO grant_loader; INSERT INTO u VALUES (1, 1000000, 100)");
+
+        assertThat(execute(loader, statement)).isOne();
+        assertThat(queryRows(loader, sum)).containsExactly(Integer.toString(expectedSum));
+        execute(loader, "COMMIT");
+        assertThat(queryRows(sum)).containsExactly(Integer.toString(expectedSum + 100));
+    }
+
     /** New series are committed at once, whatever becomes of the transaction. */
     @ParameterizedTest
     @CsvSource(

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No pushdown changes a result: each query gives the same rows when a subquery hides the table from it, and when
  * the workers run fragments of it. */
@@ -244,6 +245,27 @@ class PushdownEquivalenceTest extends SqlTestBase {
         assertThat(queryRows(query)).hasSize(999);
         assertThat(execute("INSERT INTO results " + query)).isEqualTo(999);
         assertThat(queryRows("SELECT count(*) FROM results")).containsExactly("999");
+    }
+
+    /** The workers fail on the last block, which follows the first wave of tasks. The earlier rows exceed DuckDB's result buffer. */
+    @Test
+    @ExpectedToFail(
+            value = "a query moves to the coordinator only until it has returned a row",
+            withExceptions = SQLException.class)
+    void coordinatorContinuesAQueryThatFailsOnTheWorkersAfterItsFirstRow() throws SQLException {
+        int blockCount = 2 * Runtime.getRuntime().availableProcessors() + 2;
+        int blockRowCount = 30_000 / blockCount;
+        execute(
+                "CREATE TABLE t (ts bigint, device text); CREATE TABLE u AS SELECT i AS meter_id FROM generate_series(0, %d) i"
+                        .formatted(blockRowCount - 1));
+        execute("SET min_fragment_rows = 0; BEGIN");
+        for (int index = 0; index < blockCount; index++) {
+            execute("INSERT INTO t SELECT meter_id + %d, '%s' FROM u"
+                    .formatted(index * blockRowCount, index < blockCount - 1 ? "1" : "unknown"));
+        }
+
+        assertThat(queryRows("""
+                SELECT lpad(ts::text, 2000) FROM t JOIN u ON meter_id = device::int WHERE array_position(ARRAY[device], 'unknown') IS NULL""")).hasSize((blockCount - 1) * blockRowCount);
     }
 
     /** Only the last block has the row that fails, and it is the largest, so the other tasks have added their blocks by then. */

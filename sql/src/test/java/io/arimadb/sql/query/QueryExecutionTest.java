@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 class QueryExecutionTest extends SqlTestBase {
@@ -299,6 +300,20 @@ class QueryExecutionTest extends SqlTestBase {
             })
     void reportsUnsupportedFeatures(String sql) {
         assertSqlError("0A000", () -> execute(sql)).hasMessageContaining("not supported");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE t SET ts = (TABLE x)", "DELETE FROM t WHERE ts IN (TABLE x)"})
+    void namesACommonTableBeforeAChangeAsUnsupported(String change) {
+        assertSqlError("0A000", () -> execute("WITH x AS (SELECT 1) " + change))
+                .hasMessageContaining("WITH before UPDATE, DELETE");
+    }
+
+    /** With {@code use_remote_estimate}, postgres_fdw parses these figures from the first row. */
+    @Test
+    @ExpectedToFail(value = "EXPLAIN has no estimates", withExceptions = AssertionError.class)
+    void explainsAQueryWithItsEstimates() throws SQLException {
+        assertThat(queryRows("EXPLAIN SELECT 1").getFirst()).contains("(cost=", "rows=", "width=");
     }
 
     @Test

@@ -237,19 +237,33 @@ class GuardedEvaluationTest {
                 .isEqualTo("22012");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a guard does not reach into FROM beside a subquery in an expression",
-            withExceptions = AssertionError.class)
-    void outerQueryWithASubqueryGuardsAColumnOfItsFromItem() {
-        guardsAClause(
-                "SELECT sum(CASE WHEN n > (SELECT 0) THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(CASE WHEN n > (SELECT 0) THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients",
+                "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) s WHERE EXISTS (SELECT 1 FROM lookup WHERE k >= s.n)",
+                "SELECT q, CASE WHEN q > 0 THEN (SELECT 12 / q) END FROM (SELECT n + 0 AS q FROM operands) s GROUP BY q ORDER BY q"
+            })
+    void outerQueryWithASubqueryGuardsAColumnOfItsFromItem(String sql) {
+        guardsAClause(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, interval '1 hour' / n AS q FROM operands) quotients",
+                "SELECT CASE WHEN n <> 0 THEN q[1]::text END FROM (SELECT ts, n, ARRAY[interval '1 month' / n] AS q FROM operands) s ORDER BY ts"
+            })
+    void outerQueryGuardsAnIntervalColumnOfItsFromItem(String sql) {
+        guardsAClause(sql);
     }
 
     @Test
-    @ExpectedToFail(value = "a guard does not reach an interval column in FROM", withExceptions = AssertionError.class)
-    void outerQueryGuardsAnIntervalColumnOfItsFromItem() {
+    @ExpectedToFail(
+            value = "a column in FROM that a subquery reads is not guarded",
+            withExceptions = AssertionError.class)
+    void outerQueryGuardsAColumnThatItsSubqueryReads() {
         guardsAClause(
-                "SELECT count(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, interval '1 hour' / n AS q FROM operands) quotients");
+                "SELECT sum(CASE WHEN n <> 0 THEN (SELECT q) END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
     }
 }

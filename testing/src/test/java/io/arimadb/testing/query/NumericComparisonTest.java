@@ -164,7 +164,8 @@ class NumericComparisonTest {
 
     @Test
     void refusesADeleteThatWouldRoundAnIntegerToAComputedNumeric() {
-        ServerPair.Comparison deletion = servers.compareUpdate("DELETE FROM compared WHERE id + 0 = 871687120000000011");
+        ServerPair.Comparison deletion =
+                servers.compareUpdate("DELETE FROM compared WHERE id + 0 = 871687120000000011");
 
         assertThat(deletion.actual().toString()).contains("22003");
     }
@@ -187,7 +188,11 @@ class NumericComparisonTest {
     @Test
     @ExpectedToFail(value = "a computed numeric has 15 significant digits", withExceptions = AssertionError.class)
     void comparesAllDigitsOfAComputedNumeric() throws SQLException {
-        assertEqualRows(-1, List.of(SELECT_IDS.formatted("id + 1 = id"), SELECT_IDS.formatted("id + 0 < (SELECT n FROM compared_integers WHERE ts = 1)")));
+        assertEqualRows(
+                -1,
+                List.of(
+                        SELECT_IDS.formatted("id + 1 = id"),
+                        SELECT_IDS.formatted("id + 0 < (SELECT n FROM compared_integers WHERE ts = 1)")));
     }
 
     /** The scan evaluates the subquery once, and compares the column with its value. */

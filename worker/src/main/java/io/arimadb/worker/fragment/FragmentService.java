@@ -8,6 +8,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.Priority;
+import io.arimadb.common.TimeSlicer;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.vector.BatchCodec;
 import io.arimadb.expression.vector.VectorBatch;
@@ -43,7 +44,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
@@ -56,7 +56,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
 
     private static final String BATCH_WORK_KEY = Priority.BATCH.toQueueKey(WORK_KEY);
 
-    /** A task returns its compute thread this often. */
+    /** A task returns to its I/O this often. */
     private static final long STEP_NANOS = Duration.ofMillis(10).toNanos();
 
     /** A broadcast's hash table, its sorted row indexes, and the rows. */
@@ -65,6 +65,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
     private final BlockStore blocks;
     private final WorkerDirectory workers;
     private final FairExecutor executor;
+    private final TimeSlicer slicer;
     private final MemoryBudget budget;
     private final SpoolStore spools;
     private final BudgetedCache broadcasts;
@@ -79,6 +80,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
         this.blocks = blocks;
         this.workers = workers;
         this.executor = executor;
+        slicer = new TimeSlicer(executor);
         this.budget = budget;
         spools = new SpoolStore(
                 directories,
@@ -154,6 +156,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
 
     @Override
     public void close() {
+        slicer.close();
         spools.close();
         broadcasts.close();
     }
@@ -248,16 +251,13 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
                                 () -> blocks.write(block.bytes(), target.getKeepsDiskReserve())));
     }
 
-    /** Alternates between computing on a compute thread, and I/O on the calling one. */
+    /** Alternates between computing in time slices, since one batch can take hours, and I/O on the calling thread. */
     private void runSteps(
             Object workKey, TaskInput input, BatchSource rows, TaskOutput output, LongConsumer outputListener) {
-        AtomicBoolean isFinished = new AtomicBoolean();
-        while (!isFinished.get()) {
+        boolean isFinished = false;
+        while (!isFinished) {
             input.fetchBatches();
-            var _ = executor.call(
-                    workKey,
-                    Executors.callable(() -> FairExecutor.runCancelably(
-                            () -> isFinished.set(runStep(input, rows, output, outputListener)))));
+            isFinished = slicer.call(workKey, () -> runStep(input, rows, output, outputListener));
             if (output.needsWrite() && !output.writeEncodedRows()) {
                 return;
             }

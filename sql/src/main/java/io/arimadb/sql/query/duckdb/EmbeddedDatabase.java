@@ -32,13 +32,14 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
      * days. The third causes an internal error for an unused aggregate of a correlated subquery.
      * The fourth removes a join whose duplicates a LIMIT or a window function counts.
      *
-     * <p>All threads are external, so each statement runs on its caller's. With fewer than three, DuckDB grows one hash table for all groups, which it cannot spill.
+     * <p>All threads are external, so each statement runs on its caller's. With one, DuckDB grows a hash table until it cannot spill it. With three or more, it
+     * keeps many partial states of each group, which are slow to merge for an ordered aggregate.
      *
      * <p>Spilled rows are encrypted for the authentication tags, which are DuckDB's only check of those files. Its built-in cipher is unsafe only for secrecy.
      */
     private static final String SETTINGS = """
-            SET threads = 3;
-            SET external_threads = 3;
+            SET threads = 2;
+            SET external_threads = 2;
             SET allocator_flush_threshold = '16MiB';
             SET allocator_bulk_deallocation_flush_threshold = '16MiB';
             SET async_threads = 0;

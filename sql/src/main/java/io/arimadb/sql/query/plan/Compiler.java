@@ -112,13 +112,15 @@ final class Compiler implements Environment {
     private void checkAssignedTypes(SetMultimap<Integer, PgType> columnTypesByParameter) {
         columnTypesByParameter.forEach((number, columnType) -> {
             PgType parameterType = getParameterType(number);
-            if (parameterType != columnType && columnTypesByParameter.get(number).size() > 1) {
+            if (parameterType != columnType
+                    && columnTypesByParameter.get(number).size() > 1) {
                 throw AssignedParameters.createConflictError(number, parameterType, columnType);
             }
             AssignedParameters.checkType(number, parameterType, columnType);
         });
         List<PgType> types = getParameterTypes();
-        resultTypesByParameter.forEach((number, columnType) -> AssignedParameters.checkType(number, types.get(number - 1), columnType));
+        resultTypesByParameter.forEach(
+                (number, columnType) -> AssignedParameters.checkType(number, types.get(number - 1), columnType));
     }
 
     StatementScope getScope() {

@@ -44,14 +44,22 @@ record QueryVariants(String sql, Optional<String> guardedSql) {
     }
 
     static QueryVariants translateVariants(Node query, QueryTranslator.Translation translation, Compiler compiler) {
+        Optional<String> deferringSql = GuardRewriter.canDeferErrors(query)
+                ? translateGuarded(query, translation, compiler, /* defersErrors= */ true)
+                : Optional.empty();
         return new QueryVariants(
                 translation.sql(),
-                Compiler.tryCompile(() -> GuardRewriter.rewriteStatement(
-                                        query, subquery -> isUncorrelated(subquery, compiler))
-                                .map(guarded -> QueryTranslator.translateStatement(guarded, compiler)))
-                        .flatMap(guarded -> guarded)
-                        .filter(guarded -> guarded.columns().equals(translation.columns()))
-                        .map(QueryTranslator.Translation::sql));
+                deferringSql.or(() -> translateGuarded(query, translation, compiler, /* defersErrors= */ false)));
+    }
+
+    private static Optional<String> translateGuarded(
+            Node query, QueryTranslator.Translation translation, Compiler compiler, boolean defersErrors) {
+        return Compiler.tryCompile(() -> GuardRewriter.rewriteStatement(
+                                query, subquery -> isUncorrelated(subquery, compiler), defersErrors)
+                        .map(guarded -> QueryTranslator.translateStatement(guarded, compiler)))
+                .flatMap(guarded -> guarded)
+                .filter(guarded -> guarded.columns().equals(translation.columns()))
+                .map(QueryTranslator.Translation::sql);
     }
 
     RowCursor executeQuery(Execution execution) {

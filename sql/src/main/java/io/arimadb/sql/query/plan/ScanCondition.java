@@ -55,7 +55,8 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
             if (constant.isEmpty()) {
                 return Optional.empty();
             }
-            SqlType type = getOperandType(constant.get().type(), untyped.get().getColumn().type());
+            SqlType type = getOperandType(
+                    constant.get().type(), untyped.get().getColumn().type());
             parameters.add(createParameter(
                     constants.size(), parsesStrings && type.isString() ? SqlType.of(PgType.UNKNOWN) : type));
             constants.add(constant.get());

@@ -49,6 +49,11 @@ public final class SqlParser {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "WITHIN GROUP is not supported except for percentile_cont, percentile_disc and mode");
         }
+        if (result.getText("error_message").startsWith("Only SELECT statements")) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "WITH before UPDATE, DELETE or another data-modifying statement is not supported; move the WITH query into a subquery of that statement");
+        }
         if (result.isTrue("error")) {
             ErrorCode code = result.getText("error_type").equals("parser")
                     ? ErrorCode.SYNTAX_ERROR

@@ -21,8 +21,7 @@ final class ComputedNumerics {
      */
     static Expr convertOperand(Expr value, ComparisonOperator operator, Expr other) {
         if (isComputed(value) && isConstant(other) && mayRound(other)) {
-            return StoredNumerics.createCall(
-                    "java_check_against_bound({0}, {1}::VARCHAR)", NUMERIC, value, other);
+            return StoredNumerics.createCall("java_check_against_bound({0}, {1}::VARCHAR)", NUMERIC, value, other);
         }
         boolean isEquality = operator == ComparisonOperator.EQUAL || !operator.isIntervalBound();
         return isEquality && !isConstant(value) ? convertEqualityOperand(value, other) : value;

@@ -12,6 +12,9 @@ final class DeferredColumns {
     /** A field of a SELECT in FROM or WITH, whose computed columns are deferred. */
     static final String DEFERS_ERRORS = "defers_errors";
 
+    /** A field of a FROM item, whose deferred columns no subquery may read. DuckDB would not match such a reference with a grouping key. */
+    static final String FORBIDS_CORRELATION = "forbids_correlation";
+
     private static final String CHECK_FUNCTION = "java_check_computed";
 
     private DeferredColumns() {}
@@ -22,9 +25,9 @@ final class DeferredColumns {
         if (value.isUntyped()
                 || value.tree() instanceof BoundExpression.ColumnReference
                 || value.tree() instanceof BoundExpression.Constant
-                || value.type().hasIntervals()
                 || value.getPgType() == PgType.RECORD
-                || SubqueryTranslator.mayContainSubquery(value.sql())) {
+                || SubqueryTranslator.mayContainSubquery(value.sql())
+                || SubqueryTranslator.mayBeVolatile(value.sql())) {
             return column;
         }
         Expr list = Expr.of("coalesce(TRY(list_value(%s)), [])".formatted(value.sql()), value.type());

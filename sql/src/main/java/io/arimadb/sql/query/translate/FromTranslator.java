@@ -159,7 +159,8 @@ public final class FromTranslator {
                 textColumns.add(text.sql() + " AS " + textName);
                 correlatedValue = CastTranslator.castValue(Expr.of(alias + "." + textName, text.type()), value.type());
             }
-            columns.add(new Query.Column(column.name(), value, correlatedValue));
+            boolean forbidsCorrelation = column.isDeferred() && table.isTrue(DeferredColumns.FORBIDS_CORRELATION);
+            columns.add(new Query.Column(column.name(), value, forbidsCorrelation ? null : correlatedValue));
         }
         String item = sql + " AS " + alias + sqlNames;
         return new Item(

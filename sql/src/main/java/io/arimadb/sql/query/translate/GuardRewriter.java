@@ -34,11 +34,13 @@ public final class GuardRewriter {
 
     private final Predicate<Node> uncorrelatedQueryTest;
 
-    /** Is false beside a subquery in an expression, in which DuckDB would not match a deferred column with its grouping key. */
     private final boolean defersErrors;
 
     private int copiedNodeCount;
     private boolean isChanged;
+
+    /** With deferred errors, each term gets a CASE of the earlier ones, and is then no valid guard for a subquery. */
+    private boolean hasGuardedSubquery;
 
     /**
      * The position of an expression.
@@ -57,17 +59,35 @@ public final class GuardRewriter {
         this.uncorrelatedQueryTest = uncorrelatedQueryTest;
     }
 
-    /** Returns a rewritten copy of the resolved {@code query}, or empty if it has no guard that DuckDB may ignore. */
-    public static Optional<Node> rewriteStatement(Node query, Predicate<Node> uncorrelatedQueryTest) {
-        GuardRewriter rewriter = new GuardRewriter(
-                uncorrelatedQueryTest,
-                /* defersErrors= */ !query.containsMatch(node -> node.hasClass("SUBQUERY"))
-                        && query.containsMatch(node -> !node.equals(query)
-                                && isProjection(node)
-                                && node.getNodes("select_list").stream().anyMatch(GuardRewriter::hasOperation)));
+    /** Returns whether {@code query} has a subquery in FROM or WITH whose errors can be {@link DeferredColumns deferred}. */
+    public static boolean canDeferErrors(Node query) {
+        return query.getChildren().stream().anyMatch(GuardRewriter::hasComputingProjection);
+    }
+
+    private static boolean hasComputingProjection(Node node) {
+        return !node.hasClass("SUBQUERY")
+                && ((isProjection(node) && node.getNodes("select_list").stream().anyMatch(GuardRewriter::hasOperation))
+                        || canDeferErrors(node));
+    }
+
+    /**
+     * Returns a rewritten copy of the resolved {@code query}, or empty if it has no guard that DuckDB may ignore.
+     *
+     * @param defersErrors if true, the result is also empty if a subquery needs a guard, and its translation fails if a subquery reads a
+     *     deferred column of an outer query
+     */
+    public static Optional<Node> rewriteStatement(
+            Node query, Predicate<Node> uncorrelatedQueryTest, boolean defersErrors) {
+        GuardRewriter rewriter = new GuardRewriter(uncorrelatedQueryTest, defersErrors);
         Node copy = query.copyTree();
+        if (defersErrors && copy.containsMatch(node -> node.hasClass("SUBQUERY"))) {
+            copy.findAll(node -> node.hasType("BASE_TABLE") || (node.hasType("SUBQUERY") && !node.hasClass("SUBQUERY")))
+                    .forEach(table -> table.setField(DeferredColumns.FORBIDS_CORRELATION, true));
+        }
         rewriter.rewriteNode(copy, new Context(Guards.NONE, null, /* isInSubquery= */ false));
-        return rewriter.isChanged ? Optional.of(copy) : Optional.empty();
+        return rewriter.isChanged && !(defersErrors && rewriter.hasGuardedSubquery)
+                ? Optional.of(copy)
+                : Optional.empty();
     }
 
     private void rewriteNode(Node node, Context outerContext) {
@@ -152,7 +172,7 @@ public final class GuardRewriter {
 
     /** An OFFSET keeps DuckDB from mixing the conditions of the outer query with those of {@code query}, and from moving them below a window, which it can then fail to plan. */
     private void rewriteDerivedTable(Node query, Context context) {
-        if (defersErrors && isProjection(query)) {
+        if (defersErrors && !context.isInSubquery() && isProjection(query)) {
             query.setField(DeferredColumns.DEFERS_ERRORS, true);
             isChanged = true;
         }
@@ -299,6 +319,7 @@ public final class GuardRewriter {
         boolean needsGuard = canHaveSeveralRows(subquery)
                 || hasOperation(body)
                 || body.containsMatch(node -> node.hasClass("SUBQUERY"));
+        hasGuardedSubquery |= needsGuard && !context.guards().getConditions().isEmpty();
         // A nested volatile subquery may not be hoisted, and would then be repeated for each value of the guards.
         List<Node> conditions = needsGuard && (!context.isInSubquery() || isRepeatable(body))
                 ? copyConditions(context.guards()).stream()

@@ -157,7 +157,8 @@ public final class QueryTranslator {
         List<SqlType> types = findCommonTypes(branches, operation).stream()
                 .map(type -> scope.depth() == 1 ? type.getDisplayType() : type)
                 .toList();
-        branches.forEach(branch -> reportResultParameters(Lists.transform(branch.columns(), Query.Column::value), types, scope));
+        branches.forEach(
+                branch -> reportResultParameters(Lists.transform(branch.columns(), Query.Column::value), types, scope));
         // The SQL of each column is its position, which is how the ORDER BY clause must refer to it.
         List<Query.Column> columns = IntStream.range(0, types.size())
                 .mapToObj(index -> new Query.Column(
@@ -166,7 +167,9 @@ public final class QueryTranslator {
                 .toList();
         String sql = branches.stream()
                 .map(branch -> branch.convertColumns((column, index) -> StoredNumerics.castToCommonType(
-                        operation.equals("UNION") ? column : ComputedNumerics.convertEqualityOperand(column, Expr.of("", types.get(index))),
+                        operation.equals("UNION")
+                                ? column
+                                : ComputedNumerics.convertEqualityOperand(column, Expr.of("", types.get(index))),
                         types.get(index),
                         listValues(branches, index))))
                 .map(branch -> "(" + branch.sql() + ")")

@@ -116,7 +116,10 @@ final class SubqueryTranslator {
 
     /** A scalar subquery is volatile to DuckDB, because of the call that raises the error for a second row. */
     private static boolean isVolatileInDuckDb(Node query, String sql) {
-        return query.containsMatch(node -> node.getText("subquery_type").equals("SCALAR"))
-                || VOLATILE_SQL.matcher(sql).find();
+        return query.containsMatch(node -> node.getText("subquery_type").equals("SCALAR")) || mayBeVolatile(sql);
+    }
+
+    static boolean mayBeVolatile(String sql) {
+        return VOLATILE_SQL.matcher(sql).find();
     }
 }

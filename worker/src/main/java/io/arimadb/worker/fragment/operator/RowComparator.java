@@ -1,6 +1,6 @@
 package io.arimadb.worker.fragment.operator;
 
-import io.arimadb.common.Blocking;
+import io.arimadb.common.TimeSlicer;
 import io.arimadb.expression.plan.SortKey;
 import io.arimadb.expression.vector.ValueVector;
 import io.arimadb.expression.vector.VectorBatch;
@@ -35,7 +35,7 @@ final class RowComparator {
         if (end - start < 2) {
             return;
         }
-        Blocking.checkInterrupted();
+        TimeSlicer.checkInterruptedAndYield();
         int middle = (start + end) >>> 1;
         sortRows(batch, rows, start, middle, scratch);
         sortRows(batch, rows, middle, end, scratch);
