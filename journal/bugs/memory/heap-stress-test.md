@@ -10,8 +10,6 @@ a series' rows that `flatMap` buffered, and the queue and the ids of `arima_fit_
 **Result.** A run of 420 s with 100,000 series and heaps of 384 MiB had 1,611 statements, no exit and no violation. It found [one needless refusal](../storage/repeated-texts-exceed-block.md).
 207 statements failed with `53200`, most of them fills, anomalies and regressions, which reserve their largest size. It was not run on the code before these fixes.
 
-**Still open.** With seed 3, 60,000 series and heaps of 256 MiB, the coordinator exited with `OutOfMemoryError` while eight sessions copied the table of long ids. The crash was not traced.
-The likely cause is that a scan sizes its pages and its reservation by a block's compressed rows, which repeated texts exceed many times: `TableReaderTest.pageOfRepeatedTextsFitsItsReservation` is expected to fail.
-A fix needs a limit of bytes in the request, or the decoded size in the manifest.
+With seed 3, 60,000 series and heaps of 256 MiB, it ended a coordinator that [scanned repeated texts](scan-pages-exceed-reservation.md).
 
 **Cost.** CI's run takes 15 s after its set-up, and covers a part of the statements at a size below that of the known crashes. The test has no COPY, no DDL on shared tables, and no commit.

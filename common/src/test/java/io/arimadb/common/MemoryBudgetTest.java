@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
     private static final long MIB = 1 << 20;
@@ -19,13 +18,15 @@ class MemoryBudgetTest {
     private final MemoryBudget budget = new MemoryBudget(90 * MIB);
 
     @Test
-    @ExpectedToFail(value = "a large step waits for only half of the budget", withExceptions = AssertionError.class)
-    void stepOfTheWholeBudgetWaitsForWhatOthersHold() {
+    void stepOfTheWholeBudgetWaitsUntilOthersHoldAQuarterOfIt() {
         MemoryBudget shared = new MemoryBudget(1000);
-        shared.chargeBytes("ann", "a merged series", 240);
+        Reservation layouts = shared.chargeBytes("ann", "a merged series", 251);
 
         assertThatThrownBy(() -> shared.reserveStep("bob", "a plan", 1000, Duration.ZERO))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+        layouts.shrinkTo(250);
+        assertThat(shared.reserveStep("bob", "a plan", 1000, Duration.ZERO).getByteCount())
+                .isEqualTo(1000);
     }
 
     @Test

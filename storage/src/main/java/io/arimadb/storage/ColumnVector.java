@@ -44,6 +44,11 @@ public final class ColumnVector {
         return (long) Long.BYTES * size + MAX_BYTES_PER_CHAR * charCount;
     }
 
+    /** Returns what the value at {@code index} adds to {@link #getByteSize()}. */
+    long getByteSize(int index) {
+        return Long.BYTES + (type.isStoredAsText() ? (long) MAX_BYTES_PER_CHAR * texts[index].length() : 0);
+    }
+
     public boolean isNull(int index) {
         return nulls.get(index);
     }

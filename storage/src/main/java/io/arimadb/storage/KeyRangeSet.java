@@ -39,7 +39,16 @@ public record KeyRangeSet(List<KeyRange> ranges) implements KeySet {
     }
 
     public static KeyRangeSet ofKeys(LongStream keys) {
-        return new KeyRangeSet(keys.mapToObj(key -> new KeyRange(key, key)).toList());
+        long[] sortedKeys = keys.toArray();
+        Arrays.sort(sortedKeys);
+        List<KeyRange> runs = new ArrayList<>();
+        for (int start = 0, end = 1; start < sortedKeys.length; start = end++) {
+            while (end < sortedKeys.length && Long.compareUnsigned(sortedKeys[end] - sortedKeys[end - 1], 1) <= 0) {
+                end++;
+            }
+            runs.add(new KeyRange(sortedKeys[start], sortedKeys[end - 1]));
+        }
+        return new KeyRangeSet(runs);
     }
 
     /**

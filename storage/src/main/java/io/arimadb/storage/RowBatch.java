@@ -56,6 +56,20 @@ public final class RowBatch {
         return sumByteSizes(columns);
     }
 
+    /** Returns the length of the longest prefix of rows whose {@link #getByteSize()} is at most {@code maxByteCount}. */
+    public int countFirstRowsWithin(long maxByteCount) {
+        long byteCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            for (ColumnVector column : columns) {
+                byteCount += column.getByteSize(rowIndex);
+            }
+            if (byteCount > maxByteCount) {
+                return rowIndex;
+            }
+        }
+        return rowCount;
+    }
+
     public boolean isNull(int columnIndex, int rowIndex) {
         return columns[columnIndex].isNull(rowIndex);
     }

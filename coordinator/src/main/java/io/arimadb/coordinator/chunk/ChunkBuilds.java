@@ -2,8 +2,6 @@ package io.arimadb.coordinator.chunk;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.rpc.proto.BuildChunksRequest;
-import io.arimadb.rpc.proto.DerivedChunk;
-import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeySet;
 import io.micrometer.core.instrument.Metrics;
@@ -18,13 +16,12 @@ final class ChunkBuilds {
 
     /** {@code chunks} are of one table, so either all or none are derived. */
     static KeySet getKeys(Collection<Chunk> chunks) {
-        List<DerivedChunk> derivations = chunks.stream()
+        List<ChunkDerivation> derivations = chunks.stream()
                 .flatMap(chunk -> Stream.ofNullable(chunk.derivation))
-                .map(ChunkDerivation::message)
                 .toList();
         return derivations.isEmpty()
                 ? new KeyRangeSet(chunks.stream().map(chunk -> chunk.interval).toList())
-                : SeriesRanges.getKeys(derivations);
+                : ChunkDerivation.getKeys(derivations);
     }
 
     /** {@code chunks} may have repeats, since a job can have several items on one chunk. */
@@ -43,7 +40,7 @@ final class ChunkBuilds {
                         .setStoredRowCount(chunk.storedRowCount)
                         .setDerivation(
                                 chunk.derivation instanceof ChunkDerivation derivation
-                                        ? derivation.message().toByteString()
+                                        ? derivation.encodedMessage()
                                         : ByteString.EMPTY));
         return request.build();
     }

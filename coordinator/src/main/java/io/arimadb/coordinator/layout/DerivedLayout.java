@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.plan.MergedRows;
@@ -18,4 +20,14 @@ import org.jspecify.annotations.Nullable;
 record DerivedLayout(
         List<CountedInterval> intervals,
         Function<SeriesContext, ChunkBoundaries> defaultBoundaries,
-        @Nullable MergedRows merged) {}
+        @Nullable MergedRows merged) {
+    /** A chunk's interval, and the objects of its derivation. */
+    static final long BYTES_PER_CHUNK = 512;
+
+    long estimateBytes() {
+        return intervals.stream()
+                .mapToLong(interval ->
+                        BYTES_PER_CHUNK + requireNonNull(interval.derivation()).estimateBytes())
+                .sum();
+    }
+}

@@ -34,14 +34,13 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the chunks of searches on tables that are keyed by series, and caches the plan of each version and selection. Thread-safe. */
 final class DerivedLayouts {
-    /** A series' piece of a chunk, and a chunk's interval and derivation. */
-    private static final long BYTES_PER_SERIES = 64;
-
-    private static final long BYTES_PER_CHUNK = 512;
+    /** A series' encoded piece of a chunk, and its ordinal. */
+    private static final long BYTES_PER_SERIES = 24;
 
     /** A series' extent, its piece of the merged series, its piece of a chunk, and its elements in the arrays that order them. */
     private static final long PLANNING_BYTES_PER_SERIES = 256;
@@ -81,18 +80,22 @@ final class DerivedLayouts {
         extents.trackChanges();
     }
 
-    /** Returns the heap of the layout of {@code request}, which its holder reserves, since the cache may not keep it. */
-    long estimateBytes(SeriesRequest request) {
+    /** Returns the heap of the layout of {@code request}, before it is planned. */
+    private long estimateBytes(SeriesRequest request) {
         TableSnapshot table = request.snapshot();
         long seriesCount = countSeries(request);
         long rowCount = table.sumStoredRows() / Math.max(1, table.series().size()) * seriesCount;
         return BYTES_PER_SERIES * seriesCount
-                + BYTES_PER_CHUNK
+                + DerivedLayout.BYTES_PER_CHUNK
                         * (1 + rowCount / cluster.catalog().getLocalState().getChunkRows());
     }
 
-    /** Queues for the memory of planning a merged series, unless its layout is cached. */
-    DerivedLayout getLayout(SeriesContext context, SeriesRequest request) {
+    /**
+     * Queues for the memory of planning a merged series, unless its layout is cached.
+     *
+     * @param layoutReservation is charged with the layout of a merged series, which the cache may not keep, before the next plan can start
+     */
+    DerivedLayout getLayout(SeriesContext context, SeriesRequest request, MemoryBudget.Reservation layoutReservation) {
         TableSnapshot table = request.snapshot();
         SeriesSelection selection = request.key().selection();
 
@@ -100,17 +103,29 @@ final class DerivedLayouts {
         RowOptionsMessage options = selection.mode() == null
                 ? null
                 : SeriesMessages.toMessage(request.key().toReadingOptions());
-        return (DerivedLayout) cache.getValue(
-                new Key(table.id(), table.version(), selection, request.valueColumnIndex(), options),
-                estimateBytes(request),
-                () -> {
-                    if (options == null) {
-                        return planOneSeries(context, selection.listOrdinals(table), chunkRows);
-                    }
-                    try (var _ = reservePlanningMemory(context, request)) {
-                        return planMergedSeries(context, request, options, chunkRows);
-                    }
-                });
+        Key key = new Key(table.id(), table.version(), selection, request.valueColumnIndex(), options);
+        if (options == null) {
+            return (DerivedLayout) cache.getValue(
+                    key,
+                    estimateBytes(request),
+                    () -> planOneSeries(context, selection.listOrdinals(table), chunkRows));
+        }
+        DerivedLayout layout = (DerivedLayout) cache.getValue(key, estimateBytes(request), () -> {
+            try (MemoryBudget.Reservation plan = reservePlanningMemory(context, request)) {
+                long initialBytes = plan.getByteCount();
+                DerivedLayout planned = planMergedSeries(
+                        context,
+                        request,
+                        options,
+                        chunkRows,
+                        addedBytes -> chargePlan(request, plan, initialBytes, addedBytes));
+                layoutReservation.forceResize(planned.estimateBytes());
+                cache.replaceValue(key, planned.estimateBytes(), planned);
+                return planned;
+            }
+        });
+        layoutReservation.forceResize(layout.estimateBytes());
+        return layout;
     }
 
     private static long countSeries(SeriesRequest request) {
@@ -129,14 +144,7 @@ final class DerivedLayouts {
         if (byteCount < MIN_QUEUED_BYTES) {
             return budget.chargeBytes(user, PURPOSE, byteCount);
         }
-        long heapBytes = MemoryBudget.HEAP_DIVISOR * budget.getCapacityBytes();
-        long maxBytes = heapBytes / 8 * 5 - series.getHeapBytes();
-        if (byteCount > maxBytes) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "merging %d series needs %d MiB, over the limit of %d MiB for a coordinator's heap of %d MiB; select fewer with series_ids, or give the coordinators a larger heap"
-                            .formatted(seriesCount, Math.ceilDiv(byteCount, 1 << 20), maxBytes >> 20, heapBytes >> 20));
-        }
+        checkPlanFits(request, byteCount, getHeapBytes() / 8 * 5, ErrorCode.LIMIT_EXCEEDED);
         context.setWaitingForMemory(true);
         try {
             return budget.reserveStep(user, PURPOSE, byteCount, request.waitTimeout());
@@ -145,8 +153,47 @@ final class DerivedLayouts {
         }
     }
 
+    /** Charges what only the descriptions show. A step must not wait while it holds memory, so this throws if the heap has no room. */
+    private void chargePlan(SeriesRequest request, MemoryBudget.Reservation plan, long initialBytes, long addedBytes) {
+        long byteCount = plan.getByteCount() + addedBytes;
+        if (byteCount - initialBytes >= MIN_QUEUED_BYTES) {
+            long maxBytes = getHeapBytes() / 4 * 3;
+            checkPlanFits(request, byteCount, maxBytes, ErrorCode.LIMIT_EXCEEDED);
+            checkPlanFits(
+                    request,
+                    byteCount,
+                    maxBytes - (budget.getReservedBytes() - plan.getByteCount()),
+                    ErrorCode.OUT_OF_MEMORY);
+        }
+        plan.forceResize(byteCount);
+    }
+
+    /** Throws {@code code} unless a plan of {@code byteCount} and its table's series ids fit in {@code availableBytes}. */
+    private void checkPlanFits(SeriesRequest request, long byteCount, long availableBytes, ErrorCode code) {
+        long maxBytes = Math.max(0, availableBytes - request.snapshot().series().getHeapBytes());
+        if (byteCount > maxBytes) {
+            throw new ArimadbException(
+                    code,
+                    "merging %d series needs at least %d MiB, over the limit of %d MiB for a coordinator's heap of %d MiB%s; select fewer with series_ids, or give the coordinators a larger heap"
+                            .formatted(
+                                    countSeries(request),
+                                    Math.ceilDiv(byteCount, 1 << 20),
+                                    maxBytes >> 20,
+                                    getHeapBytes() >> 20,
+                                    code == ErrorCode.OUT_OF_MEMORY ? " beside other work" : ""));
+        }
+    }
+
+    private long getHeapBytes() {
+        return MemoryBudget.HEAP_DIVISOR * budget.getCapacityBytes();
+    }
+
     private DerivedLayout planMergedSeries(
-            SeriesContext context, SeriesRequest request, RowOptionsMessage options, int chunkRows) {
+            SeriesContext context,
+            SeriesRequest request,
+            RowOptionsMessage options,
+            int chunkRows,
+            LongConsumer charger) {
         TableSnapshot table = context.getSnapshot();
         SeriesSelection selection = request.key().selection();
         int[] ordinals = selection.streamOrdinalsById(table).toArray();
@@ -161,7 +208,7 @@ final class DerivedLayouts {
                 template,
                 requireNonNull(selection.mode()),
                 ordinals,
-                extents.describeSeries(context, request.valueColumnIndex(), options, ordinals),
+                extents.describeSeries(context, request.valueColumnIndex(), options, ordinals, charger),
                 chunkRows);
     }
 
@@ -172,12 +219,13 @@ final class DerivedLayouts {
                 .map(interval -> new CountedInterval(
                         interval.range(),
                         interval.rowCount(),
-                        ChunkDerivation.of(template.toBuilder()
-                                .setTimes(BlockMessages.toMessage(interval.range()))
-                                .addPieces(DerivedChunk.Piece.newBuilder()
+                        new ChunkDerivation.Builder()
+                                .addPiece(DerivedChunk.Piece.newBuilder()
                                         .setOrdinal(ordinals[0])
                                         .setRowCount(interval.rowCount()))
-                                .build())))
+                                .build(template.toBuilder()
+                                        .setTimes(BlockMessages.toMessage(interval.range()))
+                                        .build())))
                 .toList();
         return new DerivedLayout(
                 intervals,

@@ -73,18 +73,20 @@ final class MergedPlanner {
                 firstIndex++;
             }
             DerivedChunk.Builder chunk = template.toBuilder();
+            ChunkDerivation.Builder derivation = new ChunkDerivation.Builder();
             long positionCount = 0;
             long readingCount = 0;
             for (int index = firstIndex;
                     index < pieces.size() && pieces.get(index).firstPosition() <= range.lastKey();
                     index++) {
                 MergedSeries.Piece piece = pieces.get(index);
-                DerivedChunk.Piece.Builder message = chunk.addPiecesBuilder()
+                DerivedChunk.Piece.Builder message = DerivedChunk.Piece.newBuilder()
                         .setOrdinal(ordinals[piece.index()])
                         .setFirstPosition(piece.firstPosition())
                         .setRowCount(piece.span().readingCount());
                 SeriesExtents.Extent extent = extents.get(piece.index());
                 Optional.ofNullable(extent.options()).ifPresent(message::setRowOptions);
+                derivation.addPiece(message);
                 chunk.getCopiesBuilder().addMinVersions(extent.version()).addStoredRowCounts(extent.storedRowCount());
                 if (index == firstIndex
                         || piece.firstPosition() - range.firstKey() <= range.lastKey() - piece.firstPosition()) {
@@ -95,7 +97,7 @@ final class MergedPlanner {
             }
             if (positionCount > 0) {
                 intervals.add(new CountedInterval(
-                        range, Math.min(positionCount, readingCount), ChunkDerivation.of(chunk.build())));
+                        range, Math.min(positionCount, readingCount), derivation.build(chunk.build())));
             }
         }
         return intervals;

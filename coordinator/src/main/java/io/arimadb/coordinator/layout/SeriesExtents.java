@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,6 +70,9 @@ final class SeriesExtents {
 
     /** An item and its result, as messages. */
     private static final long TASK_BYTES_PER_SERIES = 400;
+
+    /** The objects of a warning or an error, and its entry among the distinct ones. */
+    private static final long BYTES_PER_TEXT = 96;
 
     private static final Interner<TimeGrid> CALENDARS = Interners.newWeakInterner();
 
@@ -163,9 +167,14 @@ final class SeriesExtents {
                 : fullTaskCount;
     }
 
-    /** Returns an extent for each of {@code ordinals}, which are in the order of the merged series. The caller has reserved them and their tasks. */
-    List<Extent> describeSeries(SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals) {
-        List<Extent> extents = describeWithOptions(context, columnIndex, options, ordinals);
+    /**
+     * Returns an extent for each of {@code ordinals}, which are in the order of the merged series. The caller has reserved them and their tasks.
+     *
+     * @param charger receives the bytes of warnings, errors, long gaps and second descriptions, and throws if they do not fit
+     */
+    List<Extent> describeSeries(
+            SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals, LongConsumer charger) {
+        List<Extent> extents = describeWithOptions(context, columnIndex, options, ordinals, charger);
         CommonInterval common = CommonInterval.find(
                         Lists.transform(extents, Extent::span), SeriesMessages.toRowOptions(options, Order.of(0, 0, 0)))
                 .orElse(null);
@@ -179,12 +188,14 @@ final class SeriesExtents {
         if (indexes.length == 0) {
             return extents;
         }
+        charger.accept(BYTES_PER_SERIES * indexes.length);
         RowOptionsMessage commonOptions = SeriesMessages.toMessage(common.options());
         List<Extent> replacements = describeWithOptions(
                 context,
                 columnIndex,
                 commonOptions,
-                Arrays.stream(indexes).map(index -> ordinals[index]).toArray());
+                Arrays.stream(indexes).map(index -> ordinals[index]).toArray(),
+                charger);
         for (int i = 0; i < indexes.length; i++) {
             Extent own = extents.get(indexes[i]);
             Extent next = replacements.get(i);
@@ -198,7 +209,7 @@ final class SeriesExtents {
     }
 
     private List<Extent> describeWithOptions(
-            SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals) {
+            SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals, LongConsumer charger) {
         TableSnapshot table = context.getSnapshot();
         Key key = new Key(table.id(), columnIndex, options);
         TimeRange times = new TimeRange(options.getFirstTime(), options.getLastTime());
@@ -233,7 +244,8 @@ final class SeriesExtents {
                         .setEstimatedRowCount(1 + earlier.estimateRowCount(ordinal, meanRowCount))
                         .build(),
                 chooseConcurrency(ordinals.length),
-                extents);
+                extents,
+                new ExtentDecoder(table, charger));
         Entry entry = new Entry(table.version(), extents, new TrackedChanges(table.version(), times));
         int[] finalOwnerIds = assignOwners(table, ordinals, entry, meanRowCount);
         List<Extent> selected = new ArrayList<>();
@@ -286,7 +298,8 @@ final class SeriesExtents {
             Map<Integer, List<Integer>> ordinalsByOwner,
             Function<Integer, SeriesItem> itemFactory,
             int concurrency,
-            List<@Nullable Extent> extents) {
+            List<@Nullable Extent> extents,
+            ExtentDecoder decoder) {
         TableSnapshot table = operation.context().getSnapshot();
         KeyCodec codec = table.schema().getKeyCodec();
         long partitionCount = SeriesBlockIndex.of(table).getExtents().stream()
@@ -300,7 +313,6 @@ final class SeriesExtents {
                 Lists.partition(ordinals, taskSize).forEach(part -> tasks.add(Map.entry(ownerId, part))));
         // The running tasks would otherwise have few owners.
         Collections.shuffle(tasks, new Random(0));
-        Interner<String> intervals = Interners.newStrongInterner();
         try (Stream<Map.Entry<Integer, List<SeriesResult>>> results = batches.mapBatches(
                 tasks.iterator(),
                 concurrency,
@@ -310,38 +322,78 @@ final class SeriesExtents {
                                 operation,
                                 task.getValue().stream().map(itemFactory).toList(),
                                 task.getKey())))) {
-            results.forEach(task -> task.getValue()
-                    .forEach(result ->
-                            extents.set(result.getOrdinal(), toExtent(table, result, task.getKey(), intervals))));
+            results.forEach(task -> decoder.decodeResults(task.getValue(), task.getKey(), extents));
         }
     }
 
-    private static Extent toExtent(TableSnapshot table, SeriesResult result, int ownerId, Interner<String> intervals) {
-        if (result.getIsTooLong()) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "series %s has %d rows, but series_mode takes series of at most %d rows that fit in a worker's memory budget; narrow time_from and time_to, or give the workers a larger heap"
-                            .formatted(
-                                    SeriesSelection.getId(table, result.getOrdinal()),
-                                    result.getRowCount(),
-                                    MAX_ROW_COUNT));
+    /** Shares equal texts among the extents, and charges what they hold beyond their fixed size. Not thread-safe. */
+    private static final class ExtentDecoder {
+        private final TableSnapshot table;
+        private final LongConsumer charger;
+        private final Map<String, String> texts = new HashMap<>();
+        private final Map<AnalysisResponse, AnalysisResponse> errors = new HashMap<>();
+        private long unchargedBytes;
+
+        ExtentDecoder(TableSnapshot table, LongConsumer charger) {
+            this.table = table;
+            this.charger = charger;
         }
-        SeriesExtent extent = result.getExtent();
-        return new Extent(
-                new SeriesSpan(
-                        extent.getReadingCount(),
-                        extent.getPositionCount(),
-                        extent.getGapCount(),
-                        intervals.intern(extent.getInterval()),
-                        extent.getWarning(),
-                        extent.hasCalendar() ? CALENDARS.intern(GridMessages.toGrid(extent.getCalendar())) : null,
-                        extent.getLastTime(),
-                        CountedRows.of(
-                                extent.getOmittedCount(), ImmutableLongArray.copyOf(extent.getCutPositionsList()))),
-                result.getRowCount(),
-                result.hasAnalysis() ? result.getAnalysis() : null,
-                table.version(),
-                ownerId,
-                null);
+
+        void decodeResults(List<SeriesResult> results, int ownerId, List<@Nullable Extent> extents) {
+            for (SeriesResult result : results) {
+                Extent extent = toExtent(result, ownerId);
+                unchargedBytes += extent.span.countedRows().estimateBytes();
+                extents.set(result.getOrdinal(), extent);
+            }
+            if (unchargedBytes > 0) {
+                charger.accept(unchargedBytes);
+                unchargedBytes = 0;
+            }
+        }
+
+        private String internText(String text) {
+            return text.isEmpty() ? "" : internValue(texts, text, text.length());
+        }
+
+        private <T> T internValue(Map<T, T> values, T value, long byteCount) {
+            return values.computeIfAbsent(value, _ -> {
+                unchargedBytes += BYTES_PER_TEXT + byteCount;
+                return value;
+            });
+        }
+
+        private Extent toExtent(SeriesResult result, int ownerId) {
+            if (result.getIsTooLong()) {
+                throw new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "series %s has %d rows, but series_mode takes series of at most %d rows that fit in a worker's memory budget; narrow time_from and time_to, or give the workers a larger heap"
+                                .formatted(
+                                        SeriesSelection.getId(table, result.getOrdinal()),
+                                        result.getRowCount(),
+                                        MAX_ROW_COUNT));
+            }
+            SeriesExtent extent = result.getExtent();
+            return new Extent(
+                    new SeriesSpan(
+                            extent.getReadingCount(),
+                            extent.getPositionCount(),
+                            extent.getGapCount(),
+                            internText(extent.getInterval()),
+                            internText(extent.getWarning()),
+                            extent.hasCalendar() ? CALENDARS.intern(GridMessages.toGrid(extent.getCalendar())) : null,
+                            extent.getLastTime(),
+                            CountedRows.of(
+                                    extent.getOmittedCount(), ImmutableLongArray.copyOf(extent.getCutPositionsList()))),
+                    result.getRowCount(),
+                    result.hasAnalysis()
+                            ? internValue(
+                                    errors,
+                                    result.getAnalysis(),
+                                    2 * BYTES_PER_TEXT + result.getAnalysis().getSerializedSize())
+                            : null,
+                    table.version(),
+                    ownerId,
+                    null);
+        }
     }
 }

@@ -139,6 +139,11 @@ final class SeriesMemory implements AutoCloseable {
         waitForStatisticBytes(holdStatistic(new Object(), byteCount), byteCount);
     }
 
+    /** Takes over the bytes of {@code reserved} until the close. */
+    void holdReservedBytes(Reservation reserved) {
+        ledger.reserveStatistic(holdStatistic(new Object(), reserved.getByteCount()), reserved);
+    }
+
     /** Evicts the statistics of the series that can no longer be opened. */
     static void removeObsoleteStatistics(BudgetedCache cache) {
         Map<SeriesVersion, Boolean> isObsoleteBySeries = new HashMap<>();

@@ -6,6 +6,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.Memo;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.MemoryBudget.Reservation;
 import io.arimadb.common.Priority;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -148,8 +149,9 @@ public final class SeriesProvider implements SeriesSource {
                 request.snapshot(), request.owner(), priority, request.waitTimeout(), request.phaseListener());
         SeriesMemory memory =
                 new SeriesMemory(ledger, request.owner(), request.waitTimeout(), context::setWaitingForMemory);
-        try {
-            return openLayout(request, context, memory, unmetDemand);
+        try (Reservation layoutReservation =
+                ledger.getBudget().openReservation("(queued layouts)", "a merged series")) {
+            return openLayout(request, context, memory, layoutReservation, unmetDemand);
         } catch (RuntimeException e) {
             memory.close();
             return openWithDemand(request, priority, memory.findUnmetDemand().orElseThrow(() -> e));
@@ -157,18 +159,20 @@ public final class SeriesProvider implements SeriesSource {
     }
 
     private TableSeries openLayout(
-            SeriesRequest request, SeriesContext context, SeriesMemory memory, Demand unmetDemand) {
+            SeriesRequest request,
+            SeriesContext context,
+            SeriesMemory memory,
+            Reservation layoutReservation,
+            Demand unmetDemand) {
         context.startPhase(SeriesPhase.Step.PLANNING);
-        DerivedLayout derived =
-                request.snapshot().schema().hasSeriesColumn() ? getDerivedLayout(context, request) : null;
+        DerivedLayout derived = request.snapshot().schema().hasSeriesColumn()
+                ? getDerivedLayout(context, request, layoutReservation)
+                : null;
         List<CountedInterval> intervals = planIntervals(context, request, derived);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
-        long layoutBytes = derived == null || derived.merged() == null ? 0 : derivedLayouts.estimateBytes(request);
-        try (var _ = ledger.getBudget().chargeBytes("(queued layouts)", "a merged series", layoutBytes)) {
-            memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
-        }
-        if (layoutBytes > 0) {
-            memory.holdBytes(layoutBytes);
+        memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
+        if (layoutReservation.getByteCount() > 0) {
+            memory.holdReservedBytes(layoutReservation);
         }
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), this::getLiveWorkers);
@@ -234,10 +238,11 @@ public final class SeriesProvider implements SeriesSource {
     }
 
     /** Describing many series is an exchange, to which clustering yields as to passes. */
-    private DerivedLayout getDerivedLayout(SeriesContext context, SeriesRequest request) {
+    private DerivedLayout getDerivedLayout(
+            SeriesContext context, SeriesRequest request, Reservation layoutReservation) {
         Runnable closeAction = sortedRanges.openSeries();
         try {
-            return derivedLayouts.getLayout(context, request);
+            return derivedLayouts.getLayout(context, request, layoutReservation);
         } finally {
             closeAction.run();
         }

@@ -9,6 +9,7 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -17,12 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the selected rows of one block in pages, fetching each page while the previous one is consumed. */
 final class BlockScan {
+    /** What a row's estimate adds for each text, since a block stores a repeated text once. Longer ones take more pages. */
+    private static final long BYTES_PER_TEXT = 256;
+
     private final TableReader reader;
     private final BlockEntry block;
     private final Permits permits;
     private final ScanBlockRequest.Builder request;
     private final long limit;
-    private final long rowByteCount;
+    private final long storedRowBytes;
+    private final long maxPageBytes;
+
+    /** At least {@link #storedRowBytes}, and the mean of the last page. */
+    private long rowByteCount;
+
     private @Nullable FutureTask<Page> nextPage;
     private boolean isExhausted;
     private long returnedRowCount;
@@ -54,10 +63,21 @@ final class BlockScan {
                 .addAllFilters(Lists.transform(scan.filters(), BlockMessages::toMessage))
                 .setDescending(scan.order() == ScanRequest.RowOrder.DESCENDING);
         limit = scan.limit();
-        rowByteCount = estimateRowBytes(block, scan);
+        storedRowBytes = estimateRowBytes(block, scan);
+        rowByteCount = storedRowBytes;
+        maxPageBytes = computeMaxPageBytes(reader.getTable().schema(), block, scan);
     }
 
-    static long estimateRowBytes(BlockEntry block, ScanRequest scan) {
+    /** Returns the estimated size of the rows that {@code scan} reads of {@code block}. No page of several rows exceeds it. */
+    static long computeMaxPageBytes(TableSchema schema, BlockEntry block, ScanRequest scan) {
+        long textCount = scan.columnIndexes().stream()
+                .filter(index ->
+                        index >= 0 && schema.columns().get(index).type().isStoredAsText())
+                .count();
+        return Math.min(block.rowCount(), scan.limit()) * (estimateRowBytes(block, scan) + BYTES_PER_TEXT * textCount);
+    }
+
+    private static long estimateRowBytes(BlockEntry block, ScanRequest scan) {
         return Math.max(Long.BYTES * (scan.columnIndexes().size() + 1L), block.byteCount() / block.rowCount());
     }
 
@@ -80,6 +100,8 @@ final class BlockScan {
         pageMatchCount = request.getSkippedMatchCount() + page.rows.getRowCount();
         request.setOffset(page.nextOffset).clearSkippedMatchCount();
         returnedRowCount += page.rows.getRowCount();
+        rowByteCount =
+                Math.max(storedRowBytes, Math.ceilDiv(page.rows.getByteSize(), Math.max(1, page.rows.getRowCount())));
         isExhausted = page.isLast || returnedRowCount >= limit;
         prefetchPage(nextPageByteCount);
         return page.rows.getRowCount() == 0 ? null : page.rows;
@@ -98,14 +120,15 @@ final class BlockScan {
         }
     }
 
-    /** Starts fetching a page of about {@code pageByteCount}, unless there is one already or no row remains. */
+    /** Starts fetching a page of one row or at most {@code pageByteCount}, unless there is one already or no row remains. */
     void prefetchPage(int pageByteCount) {
         if (isExhausted || nextPage != null) {
             return;
         }
         long rowCount = Math.min(pageByteCount / rowByteCount, limit - returnedRowCount);
-        ScanBlockRequest pageRequest =
-                request.setLimit((int) Math.max(1, rowCount)).build();
+        ScanBlockRequest pageRequest = request.setLimit((int) Math.max(1, rowCount))
+                .setMaxByteCount(Math.clamp(maxPageBytes, 1, Math.max(1, pageByteCount)))
+                .build();
         nextPage = new FutureTask<>(() -> Blocking.callWithPermit(permits.fetches(), () -> {
             ScanBlockResponse response = reader.scanBlock(block, pageRequest);
             return new Page(

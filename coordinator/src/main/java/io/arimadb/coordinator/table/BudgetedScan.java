@@ -31,18 +31,19 @@ final class BudgetedScan implements RowCursor {
     /** Waits for memory, and starts fetching. */
     BudgetedScan(
             PagedScan scan,
-            List<BlockEntry> blocks,
+            TableReader reader,
             ScanRequest request,
             MemoryBudget.Reservation reservation,
             IdleMemoryReclaimer reclaimer) {
         this.scan = scan;
         this.reservation = reservation;
+        List<BlockEntry> blocks = reader.listBlocks();
         suspendedBytes = SUSPENDED_BYTES_PER_BLOCK * blocks.size();
         maxUsefulBytes = suspendedBytes
                 + blocks.stream()
                         .mapToLong(block -> 2
-                                * Math.min(block.rowCount(), request.limit())
-                                * BlockScan.estimateRowBytes(block, request))
+                                * BlockScan.computeMaxPageBytes(
+                                        reader.getTable().schema(), block, request))
                         .sum();
         scan.resume(reservePages());
         idleTimer = reclaimer.createTimer(this::suspendScan);

@@ -117,8 +117,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                 request.order() == ScanRequest.RowOrder.UNORDERED || request.order() == ScanRequest.RowOrder.SHUFFLED
                         ? new UnorderedScan(reader, request, permits)
                         : new OrderedScan(reader, request, permits);
-        return new BudgetedScan(
-                scan, reader.listBlocks(), request, budget.openReservation(user, "a table scan"), reclaimer);
+        return new BudgetedScan(scan, reader, request, budget.openReservation(user, "a table scan"), reclaimer);
     }
 
     public IdleMemoryReclaimer getReclaimer() {

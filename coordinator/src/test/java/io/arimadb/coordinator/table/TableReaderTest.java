@@ -35,7 +35,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableReaderTest {
     private static final int BLOCK_COUNT = 16;
@@ -140,7 +139,6 @@ class TableReaderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/memory/heap-stress-test.md", withExceptions = AssertionError.class)
     void pageOfRepeatedTextsFitsItsReservation(@TempDir Path directory) throws IOException {
         TableSchema schema =
                 new TableSchema(List.of(new Column("ts", ColumnType.BIGINT), new Column("id", ColumnType.TEXT)), 0);

@@ -105,6 +105,11 @@ public final class BlockCursor {
         remainingRowCount -= Math.min(count, remainingRowCount);
     }
 
+    /** Moves back to where {@link #getRemainingRowCount} returned {@code earlierRemainingRowCount}. */
+    public void rewindTo(int earlierRemainingRowCount) {
+        remainingRowCount = earlierRemainingRowCount;
+    }
+
     /** Returns the next rows: at most {@code maxRowCount}, and at least one unless none remain. */
     public RowBatch readBatch(int maxRowCount) {
         int count = Math.min(Math.min(maxRowCount, batchRowCount), remainingRowCount);

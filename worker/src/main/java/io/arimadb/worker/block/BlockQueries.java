@@ -85,12 +85,20 @@ public final class BlockQueries {
             count -= cursor.readMatches(filters, count).getRowCount();
         }
         int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
+        long maxBytes = request.getMaxByteCount() == 0 ? Long.MAX_VALUE : request.getMaxByteCount();
         RowBatch.Builder rows = RowBatch.builder(cursor.getColumnTypes());
         while (cursor.getRemainingRowCount() > 0
                 && rows.getRowCount() < limit
                 && rows.getByteSize() < TARGET_RESPONSE_BYTE_SIZE) {
+            int remainingRowCount = cursor.getRemainingRowCount();
             RowBatch batch = cursor.readMatches(filters, limit - rows.getRowCount());
-            rows.appendRows(batch, 0, batch.getRowCount());
+            if (rows.getByteSize() + batch.getByteSize() > maxBytes && rows.getRowCount() + batch.getRowCount() > 1) {
+                // Only the cursor knows the offset of a match, so the next iteration reads the rows that fit again.
+                limit = Math.max(1, rows.getRowCount() + batch.countFirstRowsWithin(maxBytes - rows.getByteSize()));
+                cursor.rewindTo(remainingRowCount);
+            } else {
+                rows.appendRows(batch, 0, batch.getRowCount());
+            }
         }
         return ScanBlockResponse.newBuilder()
                 .setRows(UnsafeByteOperations.unsafeWrap(RowBatchCodec.encode(rows.build())))

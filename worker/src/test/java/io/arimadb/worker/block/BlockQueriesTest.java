@@ -86,6 +86,40 @@ class BlockQueriesTest {
     }
 
     @Test
+    void pagesOfRepeatedTextsStayWithinTheRequestedBytes() {
+        BlockId id = new BlockId(2, 0);
+        int maxByteCount = 20_000;
+        RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.TEXT, ColumnType.BIGINT));
+        for (long key = 0; key < 3000; key++) {
+            rows.appendLong(0, key);
+            rows.appendText(1, "x".repeat(key % 1000 == 502 ? maxByteCount : 200));
+            rows.appendLong(2, key % 3);
+            rows.endRow();
+        }
+        store.write(BlockEncoder.encode(id, rows.build(), 0).bytes());
+        var request = ScanBlockRequest.newBuilder()
+                .setBlock(BlockMessages.toVisibleBlock(id, CommitOrder.FIRST))
+                .addAllColumnIndexes(List.of(0, 1))
+                .addFilters(BlockMessages.toMessage(new ColumnFilter(2, List.of(new RankRange(1, 2)), false)))
+                .setMaxByteCount(maxByteCount);
+
+        LongStream.Builder keys = LongStream.builder();
+        ScanBlockResponse response;
+        do {
+            response = servers.createStub(0).scanBlock(request.build());
+            RowBatch page = RowBatchCodec.decode(response.getRows().toByteArray());
+            if (page.getRowCount() != 1) {
+                assertThat(page.getByteSize()).isBetween(1L, (long) maxByteCount);
+            }
+            Arrays.stream(page.getColumn(0).copyLongs()).forEach(keys);
+            request.setOffset(response.getNextOffset());
+        } while (response.getRemainingRowCount() > 0);
+
+        assertThat(keys.build().toArray())
+                .isEqualTo(LongStream.range(0, 3000).filter(key -> key % 3 != 0).toArray());
+    }
+
+    @Test
     void filteredScanLimitsTheMatchesAndReturnsTheOffsetAfterTheLast() {
         var filter = new ColumnFilter(0, List.of(new RankRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
         var request = ScanBlockRequest.newBuilder()
