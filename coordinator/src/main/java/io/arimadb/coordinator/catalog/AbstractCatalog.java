@@ -41,7 +41,7 @@ public abstract class AbstractCatalog implements Catalog {
     private final Object publicationLock = new Object();
     private final WitnessReports witnessReports = new WitnessReports(this::getLocalState);
     private long lastSequence;
-    private volatile CatalogState state = CatalogState.EMPTY;
+    private volatile AppliedState published = AppliedState.EMPTY;
 
     protected AbstractCatalog(int coordinatorId) {
         this.coordinatorId = coordinatorId;
@@ -64,12 +64,12 @@ public abstract class AbstractCatalog implements Catalog {
 
     @Override
     public final CatalogState getLocalState() {
-        return state;
+        return published.state();
     }
 
     @Override
     public List<CoordinatorProgress> getCoordinatorProgress() {
-        return List.of(new CoordinatorProgress(state.getLogIndex(), Long.MAX_VALUE));
+        return List.of(new CoordinatorProgress(getLocalState().getLogIndex(), Long.MAX_VALUE));
     }
 
     @Override
@@ -85,14 +85,14 @@ public abstract class AbstractCatalog implements Catalog {
     @Override
     public final long executeOrResolve(CatalogCommand command, LongConsumer lateResultHandler) {
         waitUntilJoined();
-        size.checkCommand(state, command);
+        size.checkCommand(getLocalState(), command);
         return executeRecord(createRecord(0, command), lateResultHandler);
     }
 
     @Override
     public long executeAsLeader(long epoch, CatalogCommand command) {
         waitUntilJoined();
-        size.checkCommand(state, command);
+        size.checkCommand(getLocalState(), command);
         return executeInSession(epoch, command);
     }
 
@@ -101,7 +101,7 @@ public abstract class AbstractCatalog implements Catalog {
         CompletableFuture<CatalogState> watch = watchState(condition);
         try {
             Blocking.await(watch.completeOnTimeout(CatalogState.EMPTY, timeout.toMillis(), TimeUnit.MILLISECONDS));
-            return state;
+            return getLocalState();
         } finally {
             watch.cancel(false);
         }
@@ -111,14 +111,14 @@ public abstract class AbstractCatalog implements Catalog {
     public final Registration addChangeListener(Consumer<CatalogState> listener) {
         synchronized (publicationLock) {
             listeners.add(listener);
-            listener.accept(state);
+            listener.accept(getLocalState());
         }
         return () -> listeners.remove(listener);
     }
 
     /** Logs this boot with its version range, which aborts the transactions of earlier boots. No other command is accepted before it. */
     protected final void startSession() {
-        long previousBootId = CatalogStateMachine.getBootId(state, coordinatorId);
+        long previousBootId = CatalogStateMachine.getBootId(getLocalState(), coordinatorId);
         if (previousBootId != bootId) {
             executeInSession(
                     0,
@@ -139,13 +139,22 @@ public abstract class AbstractCatalog implements Catalog {
         return watch;
     }
 
-    /** Makes {@code newState} the local state, unless it is older, as it is while the log is replayed. */
+    protected final AppliedState getAppliedState() {
+        return published;
+    }
+
+    /** For a catalog whose log has no terms. */
     protected final void publishState(CatalogState newState) {
+        publishState(new AppliedState(newState, 0));
+    }
+
+    /** Makes {@code applied} the local state, unless it is older, as it is while the log is replayed. */
+    protected final void publishState(AppliedState applied) {
         synchronized (publicationLock) {
-            if (newState.getLogIndex() <= state.getLogIndex()) {
+            if (!applied.supersedes(published)) {
                 return;
             }
-            state = newState;
+            published = applied;
             listeners.forEach(this::notifyListener);
         }
         watches.forEach(this::completeWatch);
@@ -179,14 +188,14 @@ public abstract class AbstractCatalog implements Catalog {
 
     /** The sequence stays pending meanwhile, so the state keeps its outcome and applies no duplicate. */
     private void resolveOutcome(CatalogRecord record, LongConsumer resultHandler) {
-        CatalogState applied = state;
+        CatalogState applied = getLocalState();
         while (CatalogStateMachine.findOutcome(applied, record).isEmpty()) {
             try {
                 applied = appendRecord(record);
             } catch (ArimadbException e) {
                 LOGGER.debug("The outcome of command {} is still unknown: {}", record.getSequence(), e.getMessage());
                 Blocking.sleep(Duration.ofSeconds(1));
-                applied = state;
+                applied = getLocalState();
             }
         }
         CommandOutcome outcome = takeOutcome(applied, record);
@@ -206,7 +215,7 @@ public abstract class AbstractCatalog implements Catalog {
     private synchronized CatalogRecord createRecord(long epoch, CatalogCommand command) {
         pendingSequences.add(++lastSequence);
         // A cluster before version 2 is upgraded by a full stop, so its first session sets the latest version.
-        CatalogState current = state;
+        CatalogState current = getLocalState();
         ClusterVersion version = current.predatesRollingUpgrades()
                 ? VersionRange.SUPPORTED.getLatestVersion()
                 : current.getClusterVersion();
@@ -223,7 +232,7 @@ public abstract class AbstractCatalog implements Catalog {
     }
 
     private void completeWatch(CompletableFuture<CatalogState> watch, Predicate<CatalogState> condition) {
-        CatalogState current = state;
+        CatalogState current = getLocalState();
         try {
             if (condition.test(current)) {
                 watch.complete(current);
@@ -235,7 +244,7 @@ public abstract class AbstractCatalog implements Catalog {
 
     private void notifyListener(Consumer<CatalogState> listener) {
         try {
-            listener.accept(state);
+            listener.accept(getLocalState());
         } catch (RuntimeException exception) {
             LOGGER.error("A catalog change listener failed", exception);
         }

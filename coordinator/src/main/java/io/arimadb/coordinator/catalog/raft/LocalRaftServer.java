@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import io.arimadb.coordinator.catalog.AppliedState;
 import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -8,7 +10,6 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
@@ -48,7 +49,7 @@ final class LocalRaftServer implements AutoCloseable {
     private final DiskHistoryStore history;
     private final Admission admission;
     private final RaftTransport transport;
-    private final Consumer<CatalogState> stateListener;
+    private final Consumer<AppliedState> stateListener;
     private final Runnable roleListener;
     private final Lock restartLock = new ReentrantLock();
     private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
@@ -62,7 +63,7 @@ final class LocalRaftServer implements AutoCloseable {
             DiskHistoryStore history,
             Admission admission,
             RaftTransport transport,
-            Consumer<CatalogState> stateListener,
+            Consumer<AppliedState> stateListener,
             Runnable roleListener) {
         this.config = config;
         this.files = files;
@@ -131,6 +132,24 @@ final class LocalRaftServer implements AutoCloseable {
             restart(current, () -> LOGGER.warn("Restarting the catalog's Raft server after a failure"));
         } else if (current.getInfo().isLeader()) {
             getStateMachine(current).replaceUnreadableFiles(current.getRaftLog(), transport.takeSuspectFiles());
+        }
+    }
+
+    /**
+     * Restarts the server and throws if {@code entries} contradict an entry that it has committed, which an old disk has undone before its
+     * confirmation. Ratis refuses to replace that entry until it restarts. The caller has checked that no applied record would be lost.
+     */
+    void resetCommitIndexOnConflict(RaftServer.Division current, List<LogEntryProto> entries) throws IOException {
+        long commitIndex = current.getRaftLog().getLastCommittedIndex();
+        SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
+        for (LogEntryProto entry : entries) {
+            TermIndex local = entry.getIndex() <= commitIndex ? current.getRaftLog().getTermIndex(entry.getIndex()) : null;
+            if (local != null && local.getTerm() != entry.getTerm()) {
+                if (snapshot == null || snapshot.getIndex() < local.getIndex()) {
+                    restart(current, () -> LOGGER.warn("Restarting the catalog's Raft server: the leader lacks entry {}", local));
+                }
+                throw new IOException("the leader lacks the committed entry %s".formatted(local));
+            }
         }
     }
 

@@ -16,7 +16,9 @@ final class QuorumTracker {
     private final int coordinatorCount;
     private final LongSupplier nanoClock;
     private OptionalLong shortageStartNanos = OptionalLong.empty();
+    private OptionalLong linkFailureStartNanos = OptionalLong.empty();
     private volatile boolean isQuorumLost;
+    private volatile boolean isLeaderLinkLost;
 
     QuorumTracker(int coordinatorCount, LongSupplier nanoClock) {
         this.coordinatorCount = coordinatorCount;
@@ -28,22 +30,30 @@ final class QuorumTracker {
         return isQuorumLost;
     }
 
+    /** Returns whether, for as long, this coordinator has reached a majority of voters, but not their leader. */
+    boolean isLeaderLinkLost() {
+        return isLeaderLinkLost;
+    }
+
     synchronized void recordRound(CoordinatorStatus local, List<CoordinatorStatus> peers) {
         long peerCount = peers.stream().filter(CoordinatorStatus::getVoter).count();
-        if (local.getVoter()
-                && Quorum.isMajority(peerCount + 1, coordinatorCount)
-                && !isLeaderUnreachable(local, peers)) {
+        boolean hasMajority = local.getVoter() && Quorum.isMajority(peerCount + 1, coordinatorCount);
+        if (hasMajority && !isLeaderUnreachable(local, peers)) {
             recordQuorum();
         } else {
             long now = nanoClock.getAsLong();
             shortageStartNanos = OptionalLong.of(shortageStartNanos.orElse(now));
+            linkFailureStartNanos = hasMajority ? OptionalLong.of(linkFailureStartNanos.orElse(now)) : OptionalLong.empty();
             isQuorumLost = now - shortageStartNanos.getAsLong() > Admission.SURVEY_TIMEOUT.toNanos();
+            isLeaderLinkLost = now - linkFailureStartNanos.orElse(now) > Admission.SURVEY_TIMEOUT.toNanos();
         }
     }
 
     synchronized void recordQuorum() {
         shortageStartNanos = OptionalLong.empty();
+        linkFailureStartNanos = OptionalLong.empty();
         isQuorumLost = false;
+        isLeaderLinkLost = false;
     }
 
     /** A statement needs both directions: the leader's entries, and its replies to this coordinator's calls. */

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import java.util.function.Predicate;
+import io.arimadb.coordinator.catalog.AppliedState;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
@@ -39,7 +41,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
@@ -70,7 +71,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     private volatile boolean closed;
     private volatile boolean isStopping;
-    private volatile Supplier<Integer> liveWorkerCount = () -> 0;
+    private volatile Supplier<List<Integer>> liveWorkerIds = List::of;
     /** Why {@link #surveyed} is not done. */
     private volatile Optional<String> witnessShortage = Optional.empty();
 
@@ -90,7 +91,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                         leaderServices::requestCheck,
                         position -> watchState(state ->
                                 state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex())),
-                        () -> liveWorkerCount.get(),
+                        () -> liveWorkerIds.get(),
                         () -> isStopping));
         generations = new GenerationMonitor(config, host);
     }
@@ -130,9 +131,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     /** Lets this coordinator give up its leadership to one that has more live workers. */
-    public void setLiveWorkerCount(IntSupplier supplier) {
+    public void setLiveWorkerIds(Supplier<List<Integer>> supplier) {
         // Each read asks for a status, and there may be 1,000 workers.
-        liveWorkerCount = Suppliers.memoizeWithExpiration(supplier::getAsInt, Duration.ofSeconds(1));
+        liveWorkerIds = Suppliers.memoizeWithExpiration(supplier::get, Duration.ofSeconds(1));
     }
 
     /** Describes a stalled or unwritable disk on this coordinator, or a catalog that may lack commits. It does not block. */
@@ -230,7 +231,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     @Override
     public CatalogState readUnconfirmed() {
         waitUntilJoined();
-        return readLatestState();
+        return readLatestState(this::checkLeaderLink);
     }
 
     @Override
@@ -304,8 +305,18 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         RecordSender sender = new RecordSender(record);
         CompletableFuture<CatalogState> applied = watchState(
                 state -> CatalogStateMachine.findOutcome(state, record).isPresent());
-        boolean isApplied = waitForCommand(applied, () -> runOnNode(sender::sendIfNeeded), () -> {});
-        applied.cancel(false);
+        Runnable attempt = () -> {
+            if (!sender.hasSent()) {
+                checkLeaderLink();
+            }
+            runOnNode(sender::sendIfNeeded);
+        };
+        boolean isApplied;
+        try {
+            isApplied = waitForCommand(applied, attempt, () -> {});
+        } finally {
+            applied.cancel(false);
+        }
         if (!isApplied) {
             ArimadbException cause = createWaitFailure();
             throw sender.hasSent()
@@ -417,6 +428,16 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         }
     }
 
+    /** The other coordinators serve meanwhile, so no election will end this wait. */
+    private void checkLeaderLink() {
+        if (getNode().getQuorumTracker().isLeaderLinkLost()) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "coordinator %d has been cut off from the leader for over %d s; connect to another coordinator"
+                            .formatted(getCoordinatorId(), Admission.SURVEY_TIMEOUT.toSeconds()));
+        }
+    }
+
     private CatalogState readLatestState() {
         return readLatestState(() -> {});
     }
@@ -428,7 +449,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         ReadIndexRequest request = new ReadIndexRequest();
         Runnable attempt = () -> {
             precondition.run();
-            runOnNode(request::sendIfNeeded);
+            runOnNode(node -> request.sendIfNeeded(node, getAppliedState().term()));
         };
         if (retryUntilDone(request.getResult(), attempt, timeout)) {
             RaftNode reader = request.getResult().resultNow().node();
@@ -437,30 +458,39 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     .mergeConfirmation(
                             leader.getHistory().getClusterId(),
                             leader.getHistory().getConfirmedCommit());
-            CompletableFuture<CatalogState> applied =
-                    watchState(state -> state.getLogIndex() >= leader.getCommitIndex() || reader.isSealed());
-            boolean isApplied;
-            try {
-                isApplied = retryUntilDone(applied, precondition, timeout);
-            } finally {
-                applied.cancel(false);
-            }
-            if (isApplied) {
+            if (waitForState(state -> state.getLogIndex() >= leader.getCommitIndex() || reader.isSealed(), precondition)) {
                 reader.getQuorumTracker().recordQuorum();
+                CatalogState reached = getLocalState();
                 if (reader.isSealed()) {
                     // The next generation may have committed more.
                     return readLatestState(precondition);
                 }
-                getNode().getRollbackGuard().verifyRead(earlierReports, applied.resultNow());
+                getNode().getRollbackGuard().verifyRead(earlierReports, reached);
                 if (leader.getCoordinatorId() != getCoordinatorId()) {
                     reader.getDivergenceGuard().recordPeerStatus(leader);
                 }
-                if (getNode().findFailure().isEmpty()) {
-                    return applied.resultNow();
+                boolean isDecided = waitForState(
+                        _ -> {
+                            AppliedState latest = getAppliedState();
+                            return latest.includesCommitsOf(leader) || latest.term() > leader.getTerm() || reader.isSealed();
+                        },
+                        precondition);
+                if (isDecided && getNode().findFailure().isEmpty()) {
+                    AppliedState applied = getAppliedState();
+                    return applied.includesCommitsOf(leader) && !reader.isSealed() ? applied.state() : readLatestState(precondition);
                 }
             }
         }
         throw createWaitFailure();
+    }
+
+    private boolean waitForState(Predicate<CatalogState> condition, Runnable precondition) {
+        CompletableFuture<CatalogState> watch = watchState(condition);
+        try {
+            return retryUntilDone(watch, precondition, timeout);
+        } finally {
+            watch.cancel(false);
+        }
     }
 
     /** The caller repeats {@code action}, so its failure on a node that is being replaced is none. */
@@ -477,9 +507,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         }
     }
 
-    private void applyState(CatalogState state) {
-        publishState(state);
-        if (state.getCoordinators().getGeneration() > host.getOpenGeneration()) {
+    private void applyState(AppliedState applied) {
+        publishState(applied);
+        if (applied.state().getCoordinators().getGeneration() > host.getOpenGeneration()) {
             generations.requestCheck();
         }
     }

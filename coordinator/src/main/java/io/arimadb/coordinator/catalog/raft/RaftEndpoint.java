@@ -147,6 +147,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
                 admission.checkLeader(Math.max(request.getLeaderTerm(), term));
                 if (request.getLeaderTerm() >= term) {
                     node.getRollbackGuard().checkEntries(division, request.getEntriesList());
+                    node.getServer().resetCommitIndexOnConflict(division, request.getEntriesList());
                 }
                 if (request.getEntriesCount() > 0) {
                     removeLogBound(request.getServerRequest());

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.AppliedState;
 import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 
 import io.arimadb.common.ArimadbException;
@@ -48,7 +49,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -112,10 +112,10 @@ final class RaftNode implements AutoCloseable {
      */
     record Owner(
             Catalog catalog,
-            Consumer<CatalogState> stateListener,
+            Consumer<AppliedState> stateListener,
             Runnable roleListener,
             Function<CatalogPosition, CompletableFuture<?>> positionWatcher,
-            IntSupplier liveWorkerCount,
+            Supplier<List<Integer>> liveWorkerIds,
             BooleanSupplier isStopping) {}
 
     /** Does not touch the log before {@link #start}. {@code config} has the coordinators of the generation of {@code history}. */
@@ -395,7 +395,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     void compareLiveWorkers(CoordinatorStatus local, List<CoordinatorStatus> statuses) {
-        reachGuard.recordRound(local, statuses, localState.get().getReplicationFactor());
+        reachGuard.recordRound(local, owner.liveWorkerIds.get(), statuses, localState.get().getReplicationFactor());
     }
 
     /** Throws if entries from this leader could overwrite commits that only the follower has. */
@@ -438,7 +438,7 @@ final class RaftNode implements AutoCloseable {
         TermIndex lastEntry = server.getLastEntry(getDivision());
         findRecovery(lastEntry)
                 .ifPresent(position -> status.setRecovery(position).setRecoveryWitnessed(isRecoveryWitnessed));
-        return status.setLiveWorkerCount(owner.liveWorkerCount.getAsInt())
+        return status.setLiveWorkerCount(owner.liveWorkerIds.get().size())
                 .putAllLogBounds(history.getLogBounds())
                 .setStopping(owner.isStopping.getAsBoolean())
                 .setLostEntries(history.hasLostEntries())
@@ -617,10 +617,10 @@ final class RaftNode implements AutoCloseable {
                 excludesCopies);
     }
 
-    private void publishState(CatalogState state) {
-        transport.recordAppliedState(state);
-        history.recordProgress(state);
-        owner.stateListener.accept(state);
+    private void publishState(AppliedState applied) {
+        transport.recordAppliedState(applied.state());
+        history.recordProgress(applied.state());
+        owner.stateListener.accept(applied);
     }
 
     /** A disk that accepts no new file cannot save a vote, so the peers must take it for stalled. */

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.AppliedState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
@@ -56,7 +57,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private final long generation;
     private final LogSyncer syncer;
     private final UnconfirmedChanges unconfirmedChanges;
-    private final Consumer<CatalogState> stateListener;
+    private final Consumer<AppliedState> stateListener;
     private final Runnable roleListener;
     private final BooleanSupplier isAnyFollowerCatchingUp;
     private volatile @Nullable Throwable logFailure;
@@ -66,11 +67,11 @@ final class RaftStateMachine extends BaseStateMachine {
     private volatile Optional<SnapshotSource> unwrittenSnapshot = Optional.empty();
 
     private boolean hasUnreportedSnapshot;
-    private volatile AppliedState applied = new AppliedState(CatalogState.EMPTY, TermIndex.INITIAL_VALUE);
+    private volatile AppliedEntry applied = new AppliedEntry(CatalogState.EMPTY, TermIndex.INITIAL_VALUE);
     /** The size of the entries that were applied since this process last wrote a snapshot. */
     private final AtomicLong appliedBytes = new AtomicLong();
 
-    private record AppliedState(CatalogState state, TermIndex lastEntry) {}
+    private record AppliedEntry(CatalogState state, TermIndex lastEntry) {}
 
     private record PendingSnapshot(SnapshotFiles.WrittenSnapshot written, TermIndex lastEntry) {}
 
@@ -85,7 +86,7 @@ final class RaftStateMachine extends BaseStateMachine {
             long generation,
             LogSyncer syncer,
             UnconfirmedChanges unconfirmedChanges,
-            Consumer<CatalogState> stateListener,
+            Consumer<AppliedState> stateListener,
             Runnable roleListener,
             BooleanSupplier isAnyFollowerCatchingUp) {
         this.isAnyFollowerCatchingUp = isAnyFollowerCatchingUp;
@@ -123,7 +124,7 @@ final class RaftStateMachine extends BaseStateMachine {
     /** Replaces a leader's unreadable files with a snapshot of the state in memory, which its followers then receive. */
     synchronized void replaceUnreadableFiles(RaftLog log, Set<SuspectFile> suspectFiles) throws IOException {
         SingleFileSnapshotInfo latest = latestSnapshot;
-        AppliedState current = applied;
+        AppliedEntry current = applied;
         boolean hasUnreadableSegment =
                 suspectFiles.contains(SuspectFile.SEGMENT) && current.lastEntry.getIndex() > getSnapshotIndex();
         if (hasUnreadableSegment || (latest != null && isUnreadable(latest.getFile(), suspectFiles))) {
@@ -215,7 +216,7 @@ final class RaftStateMachine extends BaseStateMachine {
     /** Writes the immutable state in the background, so that commits continue, and publishes it at a later call. */
     private void advanceSnapshot(boolean isDue) throws IOException {
         if (pendingSnapshot == null && isDue) {
-            AppliedState current = applied;
+            AppliedEntry current = applied;
             pendingSnapshot = Futures.submit(
                     () -> writeSnapshot(current),
                     task -> Thread.ofPlatform()
@@ -285,9 +286,9 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     private void setState(CatalogState newState, TermIndex position) {
-        applied = new AppliedState(newState, position);
+        applied = new AppliedEntry(newState, position);
         setLastAppliedTermIndex(position);
-        stateListener.accept(newState);
+        stateListener.accept(new AppliedState(newState, position.getTerm()));
     }
 
     /** Ratis fails to send a missing or shortened snapshot before {@link RaftTransport} can notice. */
@@ -297,7 +298,7 @@ final class RaftStateMachine extends BaseStateMachine {
                         && SnapshotFiles.findHeader(snapshot.getPath()).isEmpty());
     }
 
-    private PendingSnapshot writeSnapshot(AppliedState source) throws IOException {
+    private PendingSnapshot writeSnapshot(AppliedEntry source) throws IOException {
         try {
             return new PendingSnapshot(SnapshotFiles.writeSnapshot(files, source.state), source.lastEntry);
         } catch (IOException e) {

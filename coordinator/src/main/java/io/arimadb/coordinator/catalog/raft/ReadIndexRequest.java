@@ -17,10 +17,15 @@ final class ReadIndexRequest {
     /** The commit index of {@code leader} is the one to wait for. It says nothing about later generations than that of {@code node}. */
     record Result(RaftNode node, CoordinatorStatus leader) {}
 
-    void sendIfNeeded(RaftNode node) {
+    /** Ignores a leader of a term before {@code minTerm}. */
+    void sendIfNeeded(RaftNode node, long minTerm) {
         if (!node.isSealed() && (attempt.isDone() || System.nanoTime() - attemptStartNanos > HEDGE_DELAY.toNanos())) {
             attemptStartNanos = System.nanoTime();
-            attempt = node.requestReadIndex().thenAccept(leader -> result.complete(new Result(node, leader)));
+            attempt = node.requestReadIndex().thenAccept(leader -> {
+                if (leader.getTerm() >= minTerm) {
+                    result.complete(new Result(node, leader));
+                }
+            });
         }
     }
 

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.time.Duration;
@@ -19,12 +21,12 @@ final class WorkerReachGuard {
     /** Bounded, since this may be the only coordinator whose log can win an election. */
     static final Duration YIELD_PERIOD = RaftSettings.MAX_ELECTION_TIMEOUT.multipliedBy(5);
 
-    /** {@link #SHORTAGE_TIMEOUT} applies if one of this many workers is missing. The timeout of a smaller share is longer in proportion. */
-    private static final int WORKERS_PER_MISSING_WORKER = 10;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerReachGuard.class);
 
     private final LongSupplier nanoClock;
+    /** The workers that were live within {@link #SHORTAGE_TIMEOUT}. Under overload, some heartbeats are always late, but not the same ones. */
+    private final Map<Integer, Long> lastLiveNanosById = new HashMap<>();
+
     private long shortageStartNanos;
     private volatile long yieldEndNanos;
 
@@ -38,31 +40,28 @@ final class WorkerReachGuard {
         return nanoClock.getAsLong() - yieldEndNanos < 0;
     }
 
-    /** With fewer than {@code replicationFactor} workers nothing can be written, and with that many fewer a block may be unreadable. */
-    void recordRound(CoordinatorStatus local, List<CoordinatorStatus> peers, int replicationFactor) {
-        int ownCount = local.getLiveWorkerCount();
+    void recordRound(CoordinatorStatus local, List<Integer> liveWorkerIds, List<CoordinatorStatus> peers, int replicationFactor) {
         int peerCount = peers.stream()
                 .filter(StallGuard::isHealthyVoter)
                 .mapToInt(CoordinatorStatus::getLiveWorkerCount)
                 .max()
                 .orElse(0);
         long now = nanoClock.getAsLong();
-        boolean isShort =
-                ownCount < peerCount && (ownCount < replicationFactor || peerCount - ownCount >= replicationFactor);
-        if (!local.getLeader() || !isShort || isYielding()) {
+        liveWorkerIds.forEach(id -> lastLiveNanosById.put(id, now));
+        lastLiveNanosById.values().removeIf(liveNanos -> now - liveNanos >= SHORTAGE_TIMEOUT.toNanos());
+        if (!local.getLeader() || !isShort(liveWorkerIds.size(), peerCount, replicationFactor) || isYielding()) {
             shortageStartNanos = now;
-        } else if (now - shortageStartNanos
-                >= getTimeout(peerCount - ownCount, peerCount).toNanos()) {
+        } else if (now - shortageStartNanos >= SHORTAGE_TIMEOUT.toNanos() && isShort(lastLiveNanosById.size(), peerCount, replicationFactor)) {
             LOGGER.warn(
                     "Giving up the leadership: {} workers are live here, but {} at another coordinator",
-                    ownCount,
+                    liveWorkerIds.size(),
                     peerCount);
             yieldEndNanos = now + YIELD_PERIOD.toNanos();
         }
     }
 
-    /** Under overload, a few heartbeats of a large cluster are always late, at any leader. */
-    private static Duration getTimeout(int missingCount, int workerCount) {
-        return SHORTAGE_TIMEOUT.multipliedBy(Math.ceilDiv(workerCount, missingCount * WORKERS_PER_MISSING_WORKER));
+    /** With fewer than {@code replicationFactor} workers nothing can be written, and with that many fewer a block may be unreadable. */
+    private static boolean isShort(int ownCount, int peerCount, int replicationFactor) {
+        return ownCount < peerCount && (ownCount < replicationFactor || peerCount - ownCount >= replicationFactor);
     }
 }

@@ -53,7 +53,8 @@ final class CatalogSimulation {
         ADMISSION_OF_ANY_PROCESS,
         NO_DIRECTORY_ID,
         NO_START_TRANSFER,
-        SURVEY_IGNORES_DOMINANT_ZONE
+        SURVEY_IGNORES_DOMINANT_ZONE,
+        STATES_ORDERED_BY_INDEX
     }
 
     /** What a run has covered. */

@@ -45,7 +45,9 @@ class CatalogSimulationTest {
         "START_WITHOUT_COPIES, 2, makes no progress",
         "ADMISSION_OF_ANY_PROCESS, 1072, makes no progress",
         "NO_DIRECTORY_ID, 271, makes no progress",
-        "NO_START_TRANSFER, 472, makes no progress without one coordinator"
+        "NO_START_TRANSFER, 472, makes no progress without one coordinator",
+        "STATES_ORDERED_BY_INDEX, 7763, the state of a read is that of the leader",
+        "STATES_ORDERED_BY_INDEX, 1019, the state of a read is that of the leader"
     })
     void checksNoticeAPlantedFault(PlantedFault fault, int seed, String expectedText) throws IOException {
         assertThat(runSeed(seed, PlantedFault.NONE)).contains(Event.READ);
@@ -62,12 +64,8 @@ class CatalogSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a coordinator serves a state that it applied from entries which an old disk has undone before their confirmation",
-            withExceptions = AssertionError.class)
     void coordinatorsHaveEqualStatesAfterAnOldDiskHasUndoneAnUnconfirmedEntry() throws IOException {
-        assertThat(runSeed(7763, PlantedFault.NONE)).contains(Event.OLD_DISK);
+        assertThat(runSeed(7763, PlantedFault.NONE)).contains(Event.OLD_DISK).doesNotContain(Event.ROLLBACK_ALARM);
     }
 
     @Test

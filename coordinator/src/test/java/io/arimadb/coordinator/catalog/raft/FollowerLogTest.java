@@ -1,5 +1,9 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -136,6 +140,56 @@ class FollowerLogTest extends FollowerTestBase {
                 .isTrue();
 
         assertThat(cluster.getCatalog(0).getStatus().getCommitIndex()).isEqualTo(-1);
+    }
+
+    @Test
+    void recordReplacesAnAppliedEmptyEntryThatAnOldDiskHasUndone() throws IOException {
+        TermIndex previous = getLastEntry();
+        commitEmptyEntry(previous);
+        CatalogRecord record = CatalogRecord.newBuilder().setNonce(LogEntries.createNonce()).build();
+
+        await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(() -> sendCommittedRecord(term + 1, previous, record));
+
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(0).getLocalState().getLineage().includesRecord(record.getNonce(), previous.getIndex() + 1));
+    }
+
+    /** Coordinator 0 has applied more entries than the new leader's log has, and none of them is in that log. */
+    @Test
+    void followerServesTheLeadersStateAfterAnOldDiskHasUndoneItsEmptyEntries() throws IOException {
+        for (int count = 0; count < 20; count++) {
+            commitEmptyEntry(getLastEntry());
+        }
+        cluster.setIsolated(0, true);
+        cluster.startNodes(1, 2);
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.getCatalog(1).isReady());
+        worker.losesPositions = false;
+        createUser(1, "acknowledged");
+
+        cluster.setIsolated(0, false);
+
+        CatalogState state = await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(cluster.getCatalog(0)::read, _ -> true);
+        assertThat(state.findUser("acknowledged")).isPresent();
+    }
+
+    private void commitEmptyEntry(TermIndex previous) throws IOException {
+        assertThat(sendCommittedRecord(term, previous, CatalogRecord.getDefaultInstance())).isTrue();
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.getCatalog(0).getLocalState().getLogIndex() > previous.getIndex());
+    }
+
+    private boolean sendCommittedRecord(long leaderTerm, TermIndex previous, CatalogRecord record) throws IOException {
+        return isAcknowledged(endpoint.appendEntries(wrapRequest(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader("1"))
+                .setLeaderTerm(leaderTerm)
+                .setLeaderCommit(previous.getIndex() + 1)
+                .setPreviousLog(previous.toProto())
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(leaderTerm)
+                        .setIndex(previous.getIndex() + 1)
+                        .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                                .setClientId(ClientId.randomId().toByteString())
+                                .setLogData(ByteString.copyFrom(record.toByteArray()))))
+                .build())));
     }
 
     private void restartRaftServer() throws IOException {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.CatalogState;
 import static io.arimadb.coordinator.catalog.User.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +40,38 @@ class LoginTest extends RaftCatalogTestBase {
         cluster.setIsolated(0, false);
         var _ = read.join();
         assertLoginSucceeds(0);
+    }
+
+    @Test
+    void followerThatIsCutOffFromOnlyTheLeaderRefusesStatements() throws IOException {
+        startCluster(3);
+        int leaderId = cluster.waitForLeader();
+        int followerId = (leaderId + 1) % 3;
+        RaftCatalog follower = cluster.getCatalog(followerId);
+        List<PausableLink> links = List.of(cluster.getLink(leaderId, followerId), cluster.getLink(followerId, leaderId));
+        links.forEach(link -> link.setPaused(true));
+
+        assertThatThrownBy(follower::read)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+                .hasMessageContaining("cut off from the leader");
+        assertThatThrownBy(() -> createUser(followerId, "refused")).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+
+        links.forEach(link -> link.setPaused(false));
+        CatalogState state = await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(follower::read, _ -> true);
+        assertThat(state.findUser("refused")).isEmpty();
+    }
+
+    /** After a partition, the first round may precede the leader's first message. */
+    @Test
+    void timeWithoutAMajorityDoesNotCountAsALostLinkToTheLeader() {
+        AtomicLong clock = new AtomicLong();
+        QuorumTracker tracker = new QuorumTracker(3, clock::get);
+        tracker.recordRound(VOTER, List.of());
+        clock.addAndGet(Admission.SURVEY_TIMEOUT.toNanos() + 1);
+
+        tracker.recordRound(VOTER, List.of(VOTER.toBuilder().setLeaderId(2).build()));
+
+        assertThat(tracker.isLeaderLinkLost()).isFalse();
     }
 
     @Test
@@ -88,6 +121,7 @@ class LoginTest extends RaftCatalogTestBase {
         }
 
         assertThat(tracker.isQuorumLost()).isEqualTo(isExpectedToRefuse);
+        assertThat(tracker.isLeaderLinkLost()).isEqualTo(isExpectedToRefuse);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import io.arimadb.coordinator.catalog.AppliedState;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorSet;
@@ -51,6 +53,7 @@ final class ModelCoordinator {
     private final Map<Integer, Long> matchIndexesById = new HashMap<>();
     private List<Peer> commandLine;
     private long term;
+    private long appliedTerm;
     private int votedId = -1;
     private ModelEntry committed = ModelEntry.EMPTY_LOG;
     private long bootId;
@@ -96,6 +99,7 @@ final class ModelCoordinator {
     void start() throws IOException {
         isUp = true;
         state = CatalogState.EMPTY;
+        appliedTerm = 0;
         hasSurveyed = false;
         learnedSet = CoordinatorSet.ORIGINAL;
         reports = new WitnessReports(() -> state);
@@ -246,10 +250,10 @@ final class ModelCoordinator {
         List<CoordinatorStatus> statuses = Stream.concat(Stream.of(this), listReachablePeers().stream())
                 .map(ModelCoordinator::getStatus)
                 .toList();
-        boolean isCurrent = Quorum.findConfirmedLeader(statuses, getPeers().size())
-                .filter(leader -> state.getLogIndex() >= leader.getCommitIndex())
-                .isPresent();
-        if (!isVoter() || !isCurrent || isSealed()) {
+        Optional<CoordinatorStatus> leader = Quorum.findConfirmedLeader(statuses, getPeers().size())
+                .filter(status -> status.getTerm() >= appliedTerm || isOrderedByIndex())
+                .filter(status -> state.getLogIndex() >= status.getCommitIndex());
+        if (!isVoter() || leader.isEmpty() || isSealed()) {
             return Optional.empty();
         }
         if (!hasSurveyed) {
@@ -257,7 +261,14 @@ final class ModelCoordinator {
             return hasSurveyed ? readState() : Optional.empty();
         }
         guard.verifyRead(earlierReports, state);
-        return Optional.of(state).filter(_ -> !hasFoundRollback());
+        if (hasFoundRollback() || !(new AppliedState(state, appliedTerm).includesCommitsOf(leader.get()) || isOrderedByIndex())) {
+            return Optional.empty();
+        }
+        ModelCoordinator source = simulation.findReachable(this, getPeers().get(leader.get().getCoordinatorId())).orElseThrow();
+        assertThat(state.equals(source.log.getPrefix(state.getLogIndex()).state))
+                .as("the state of a read is that of the leader's log: %s%s", this, source)
+                .isTrue();
+        return Optional.of(state);
     }
 
     /** One attempt of a {@code CommitConfirmation}. Returns whether the local state is confirmed. */
@@ -417,6 +428,7 @@ final class ModelCoordinator {
                 .setTerm(term)
                 .setLeader(isReadyLeader())
                 .setVoter(isVoter())
+                .setIncarnation(state.getLineage().position().getIncarnation())
                 .setCommitIndex(committed.getIndex())
                 .setLastEntryTerm(log.termIndex.getTerm())
                 .setLastEntryIndex(log.getIndex())
@@ -475,6 +487,10 @@ final class ModelCoordinator {
             return false;
         }
         raiseTerm(leader.term);
+        if (!leader.log.startsWith(committed)) {
+            // See LocalRaftServer.resetCommitIndexOnConflict.
+            committed = ModelEntry.EMPTY_LOG;
+        }
         log = leader.log;
         applyEntries(leader.committed);
         return true;
@@ -501,8 +517,16 @@ final class ModelCoordinator {
         if (last.getIndex() > committed.getIndex()) {
             committed = last;
             history.recordProgress(last.state);
-            state = last.state.getLogIndex() > state.getLogIndex() ? last.state : state;
+            AppliedState applied = new AppliedState(last.state, last.getPrefix(last.state.getLogIndex()).termIndex.getTerm());
+            if (isOrderedByIndex() ? last.state.getLogIndex() > state.getLogIndex() : applied.supersedes(new AppliedState(state, appliedTerm))) {
+                state = applied.state();
+                appliedTerm = applied.term();
+            }
         }
+    }
+
+    private boolean isOrderedByIndex() {
+        return simulation.plantedFault == PlantedFault.STATES_ORDERED_BY_INDEX;
     }
 
     private boolean hasApplied(CatalogPosition position) {

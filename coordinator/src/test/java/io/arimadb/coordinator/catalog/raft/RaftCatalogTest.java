@@ -138,8 +138,8 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         startCluster(3);
         int cutOffId = cluster.waitForLeader();
         for (int id = 0; id < 3; id++) {
-            int liveCount = id == cutOffId ? 0 : 3;
-            cluster.getCatalog(id).setLiveWorkerCount(() -> liveCount);
+            List<Integer> liveIds = id == cutOffId ? List.of() : List.of(1, 2, 3);
+            cluster.getCatalog(id).setLiveWorkerIds(() -> liveIds);
         }
 
         await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.waitForLeader() != cutOffId);
