@@ -33,6 +33,8 @@ import picocli.CommandLine.Option;
 public final class RecoverCommand implements Callable<Integer> {
     private static final String WORKER_SHORTAGE =
             "too few workers answered to tell whether the last writes in this catalog were committed; start the workers, or add --accept-worker-loss if their disks are lost";
+    private static final String UNKNOWN_VERSION =
+            "too few workers answered to tell whether the cluster version was raised above %d; start the workers, or add --accept-worker-loss if their disks are lost";
     private static final String UNDECIDABLE_ENTRIES =
             "neither this catalog nor the workers show whether the listed entries were committed; pass --last-index %d to discard all, %d to keep all, or an index between them";
 
@@ -96,6 +98,8 @@ public final class RecoverCommand implements Callable<Integer> {
                     .forEach(System.out::println);
             if (!acceptsWorkerLoss && UncommittedTail.needsMoreWorkers(states, survey)) {
                 reportObstacle(WORKER_SHORTAGE);
+            } else if (!acceptsWorkerLoss && survey.mayHaveMissedRaise(recovered)) {
+                reportObstacle(UNKNOWN_VERSION.formatted(recovered.getClusterVersion().number()));
             } else if (lastIndex == null && candidates.size() > 1) {
                 LossReport.describeUndecidableEntries(candidates).forEach(System.out::println);
                 reportObstacle(UNDECIDABLE_ENTRIES.formatted(

@@ -1,5 +1,9 @@
 package io.arimadb.coordinator.catalog;
 
+import java.util.Map;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import com.google.common.collect.ImmutableSortedSet;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -12,7 +16,7 @@ import org.pcollections.TreePMap;
 /**
  * The locations of all blocks that are in a table, retired, or registered by an open transaction.
  *
- * @param sharingsById for each block that a restored table has had, while any table lists it
+ * @param sharingsById for each block that a restored table has had, while any table lists it or its moved rows keep it needed for a recovery
  */
 record BlockRegistry(
         PSortedMap<BlockId, List<Integer>> replicas,
@@ -24,9 +28,29 @@ record BlockRegistry(
 
     /**
      * @param tableCount the number of tables that list the block
-     * @param mayHaveMovedRows whether one of the tables that no longer list it may have moved its rows to other blocks
+     * @param movingTableIds the tables that have moved its rows to other blocks, and were not dropped or truncated since
      */
-    record Sharing(int tableCount, boolean mayHaveMovedRows) {}
+    record Sharing(int tableCount, ImmutableSortedSet<Long> movingTableIds) {
+        /** Stands for any tables, so no DROP removes it. */
+        static final ImmutableSortedSet<Long> UNKNOWN_TABLE_IDS = ImmutableSortedSet.of(RetiredBlock.SHARED_TABLE_ID);
+
+        boolean mayHaveMovedRows() {
+            return !movingTableIds.isEmpty();
+        }
+
+        boolean hasKnownMovingTables() {
+            return mayHaveMovedRows() && !movingTableIds.equals(UNKNOWN_TABLE_IDS);
+        }
+
+        /** Returns the sharing after one of its tables has retired {@code block}. */
+        Sharing removeTable(RetiredBlock block) {
+            return new Sharing(
+                    tableCount - 1,
+                    block.isNeededForRecovery() && !movingTableIds.equals(UNKNOWN_TABLE_IDS)
+                            ? ImmutableSortedSet.copyOf(Sets.union(movingTableIds, Set.of(block.tableId())))
+                            : movingTableIds);
+        }
+    }
 
     BlockRegistry putReplicas(BlockId blockId, List<Integer> workerIds) {
         return new BlockRegistry(
@@ -73,23 +97,26 @@ record BlockRegistry(
     /** Records that a restored table lists the block, which another table lists too or has retired. */
     BlockRegistry shareBlock(BlockId blockId, ClusterVersion clusterVersion) {
         RetiredBlock block = retired.get(blockId);
-        Sharing sharing = block != null
-                ? new Sharing(0, block.isNeededForRecovery())
-                : sharingsById.getOrDefault(blockId, new Sharing(1, false));
+        // The table id of a retired shared block is that of UNKNOWN_TABLE_IDS.
+        Sharing sharing = sharingsById.getOrDefault(
+                blockId,
+                new Sharing(
+                        block == null ? 1 : 0,
+                        block != null && block.isNeededForRecovery() ? ImmutableSortedSet.of(block.tableId()) : ImmutableSortedSet.of()));
         // The snapshots of earlier versions do not record whether the rows have moved.
         return withSharing(
                 blockId,
                 new Sharing(
                         sharing.tableCount + 1,
-                        sharing.mayHaveMovedRows || !clusterVersion.isAtLeast(ClusterVersion.THIRD)));
+                        clusterVersion.isAtLeast(ClusterVersion.THIRD) ? sharing.movingTableIds : Sharing.UNKNOWN_TABLE_IDS));
     }
 
     BlockRegistry withSharing(BlockId blockId, Sharing sharing) {
         return new BlockRegistry(
                 replicas,
-                retired.minus(blockId),
+                sharing.tableCount > 0 ? retired.minus(blockId) : retired,
                 uncommittedByTransactionId,
-                sharing.tableCount == 0 ? sharingsById.minus(blockId) : sharingsById.plus(blockId, sharing));
+                sharing.tableCount > 0 || sharing.hasKnownMovingTables() ? sharingsById.plus(blockId, sharing) : sharingsById.minus(blockId));
     }
 
     /** Records that a table no longer lists the block. The last table of a shared block retires it for all of them. */
@@ -98,12 +125,29 @@ record BlockRegistry(
         if (sharing == null) {
             return retireBlock(block);
         }
-        boolean mayHaveMovedRows = sharing.mayHaveMovedRows || block.isNeededForRecovery();
-        BlockRegistry result = withSharing(block.id(), new Sharing(sharing.tableCount - 1, mayHaveMovedRows));
-        return sharing.tableCount > 1
+        Sharing remaining = sharing.removeTable(block);
+        BlockRegistry result = withSharing(block.id(), remaining);
+        return remaining.tableCount > 0
                 ? result
                 : result.retireBlock(new RetiredBlock(
-                        block.id(), RetiredBlock.SHARED_TABLE_ID, block.lastTransactionId(), mayHaveMovedRows));
+                        block.id(), RetiredBlock.SHARED_TABLE_ID, block.lastTransactionId(), remaining.mayHaveMovedRows()));
+    }
+
+    /** Records that all rows of a table are deleted, including those that it has moved out of shared blocks. */
+    BlockRegistry removeMovingTable(long tableId) {
+        BlockRegistry result = this;
+        for (Map.Entry<BlockId, Sharing> entry : sharingsById.entrySet()) {
+            Sharing sharing = entry.getValue();
+            if (sharing.movingTableIds.contains(tableId)) {
+                Sharing remaining = new Sharing(
+                        sharing.tableCount, ImmutableSortedSet.copyOf(Sets.difference(sharing.movingTableIds, Set.of(tableId))));
+                result = result.withSharing(entry.getKey(), remaining);
+                if (!remaining.mayHaveMovedRows()) {
+                    result = result.markUnlisted(entry.getKey());
+                }
+            }
+        }
+        return result;
     }
 
     BlockRegistry retireBlock(RetiredBlock block) {
@@ -114,12 +158,16 @@ record BlockRegistry(
         RetiredBlock block = retired.get(blockId);
         return block == null
                 ? this
-                : retireBlock(new RetiredBlock(blockId, block.tableId(), block.lastTransactionId(), false));
+                : new BlockRegistry(
+                        replicas,
+                        retired.plus(blockId, new RetiredBlock(blockId, block.tableId(), block.lastTransactionId(), false)),
+                        uncommittedByTransactionId,
+                        sharingsById.minus(blockId));
     }
 
     BlockRegistry releaseBlock(BlockId blockId) {
         return new BlockRegistry(
-                replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId, sharingsById);
+                replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId, sharingsById.minus(blockId));
     }
 
     BlockRegistry changeReplicas(CatalogCommand.ChangeReplicas.Change change, WorkerRegistry workers) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -191,6 +192,9 @@ public final class CatalogCodec {
         BlockRegistry.Sharing sharing = state.blocks.sharingsById().get(blockId);
         if (sharing != null) {
             message.setSharingTableCount(sharing.tableCount()).setHasUnmovedRows(!sharing.mayHaveMovedRows());
+            if (sharing.hasKnownMovingTables()) {
+                message.addAllMovingTableIds(sharing.movingTableIds());
+            }
         }
         RetiredBlock retired = state.blocks.retired().get(blockId);
         if (retired != null) {
@@ -209,7 +213,7 @@ public final class CatalogCodec {
         BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList())
                 .withSharing(
                         blockId,
-                        new BlockRegistry.Sharing(message.getSharingTableCount(), !message.getHasUnmovedRows()));
+                        new BlockRegistry.Sharing(message.getSharingTableCount(), message.getHasUnmovedRows() || message.getMovingTableIdsCount() > 0 ? ImmutableSortedSet.copyOf(message.getMovingTableIdsList()) : BlockRegistry.Sharing.UNKNOWN_TABLE_IDS));
         if (message.hasUncommittedTableName()) {
             return extended.putUncommittedBlock(new UncommittedBlock(
                     blockId, message.getUncommittedTableName(), message.getUncommittedByteCount()));

@@ -90,7 +90,7 @@ public final class CatalogCommands {
     public static CatalogCommand registerWorker(NodeAddress address, String zone, String diskId) {
         return CatalogCommand.newBuilder()
                 .setRegisterWorker(
-                        CatalogMessages.toMessage(new WorkerEntry(0, address, zone, diskId, WorkerState.ACTIVE, 0, 0)))
+                        CatalogMessages.toMessage(new WorkerEntry(0, address, zone, diskId, WorkerState.ACTIVE, 0, 0, false)))
                 .build();
     }
 

@@ -109,6 +109,7 @@ public final class CatalogMessages {
                 .setState(worker.state().name())
                 .setVersion(worker.version())
                 .setZoneVersion(worker.zoneVersion())
+                .setWasDecommissionedLive(worker.wasDecommissionedLive())
                 .build();
     }
 
@@ -174,6 +175,6 @@ public final class CatalogMessages {
                 message.getDiskId(),
                 WorkerState.valueOf(message.getState()),
                 message.getVersion(),
-                message.getZoneVersion());
+                message.getZoneVersion(), message.getWasDecommissionedLive());
     }
 }

@@ -165,7 +165,7 @@ final class CommandExecutor {
                 command.getDownWorkerIdsList(),
                 previous.getReplicationFactor(),
                 previous.logIndex + 1,
-                next.blocks);
+                previous.getClusterVersion());
     }
 
     private void addUncommittedBlock(CatalogCommand.AddUncommittedBlocks.Block block) {

@@ -311,6 +311,7 @@ final class TableEditor {
         deleteRange(table, new Tombstone(KeyRange.ALL, order));
         rewrittenRanges.removeAll(table.name());
         if (!isPreview) {
+            next.blocks = next.blocks.removeMovingTable(table.id());
             for (RetiredBlock block : previous.getRetiredBlocks()) {
                 if (block.tableId() == table.id() && block.isNeededForRecovery()) {
                     next.blocks = next.blocks.markUnlisted(block.id());

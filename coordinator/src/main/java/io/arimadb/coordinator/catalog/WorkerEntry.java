@@ -12,9 +12,11 @@ import io.arimadb.rpc.NodeAddress;
  * @param diskId identifies the worker's data directory
  * @param version increases with each change, and is unique across workers
  * @param zoneVersion the version that last replaced the zone, or 0
+ * @param wasDecommissionedLive whether the worker was live when it was last decommissioned, so that its disk does not count as lost; always false
+ *     before cluster version 3
  */
 public record WorkerEntry(
-        int id, NodeAddress address, String zone, String diskId, WorkerState state, long version, long zoneVersion) {
+        int id, NodeAddress address, String zone, String diskId, WorkerState state, long version, long zoneVersion, boolean wasDecommissionedLive) {
     /** Throws {@code WORKER_DECOMMISSIONED} if this worker's data directory may not register again. */
     public void checkNotRemoved() {
         if (state == WorkerState.REMOVED) {

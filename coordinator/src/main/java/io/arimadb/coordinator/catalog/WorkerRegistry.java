@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.NodeAddress;
@@ -40,7 +41,7 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                 diskId,
                 known.map(WorkerEntry::state).orElse(WorkerState.ACTIVE),
                 version,
-                zoneVersion);
+                zoneVersion, known.filter(WorkerEntry::wasDecommissionedLive).isPresent());
     }
 
     private int chooseId(NodeAddress address) {
@@ -53,7 +54,7 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
 
     /** Removing a worker that is down costs no capacity, and its lost rows cannot be deleted until then. */
     WorkerRegistry decommissionWorker(
-            int workerId, List<Integer> downWorkerIds, int replicationFactor, long version, BlockRegistry blocks) {
+            int workerId, List<Integer> downWorkerIds, int replicationFactor, long version, ClusterVersion clusterVersion) {
         if (getWorker(workerId).state() == WorkerState.REMOVED) {
             throw createUndefinedWorkerException(workerId);
         }
@@ -73,7 +74,8 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                                     replicationFactor,
                                     uncountedIds.isEmpty() ? "" : "; workers " + uncountedIds + " are down"));
         }
-        return setState(workerId, WorkerState.DRAINING, version, blocks);
+        boolean isLive = clusterVersion.isAtLeast(ClusterVersion.THIRD) && !downWorkerIds.contains(workerId);
+        return putState(getWorker(workerId), WorkerState.DRAINING, version, isLive);
     }
 
     /** A new disk can make a draining worker active again after the leader has decided to remove it. */
@@ -93,8 +95,12 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "cannot remove worker %d, which still holds block replicas".formatted(workerId));
         }
+        return putState(worker, state, version, /* wasDecommissionedLive= */ false);
+    }
+
+    private WorkerRegistry putState(WorkerEntry worker, WorkerState state, long version, boolean wasDecommissionedLive) {
         return putWorker(new WorkerEntry(
-                workerId, worker.address(), worker.zone(), worker.diskId(), state, version, worker.zoneVersion()));
+                worker.id(), worker.address(), worker.zone(), worker.diskId(), state, version, worker.zoneVersion(), wasDecommissionedLive));
     }
 
     boolean isAnyRemoved(List<Integer> workerIds) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
+import io.arimadb.coordinator.catalog.WorkerEntry;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -107,8 +108,10 @@ final class RestorePointExpiry {
         return displaced;
     }
 
+    /** Only the decommissioning of a worker that is down declares its disk lost. */
     private boolean isAbandoned(int workerId) {
         return view.isDraining(workerId)
+                && !state.findWorker(workerId).map(WorkerEntry::wasDecommissionedLive).orElse(true)
                 && !requireNonNull(view.getWorkers().get(workerId)).live();
     }
 

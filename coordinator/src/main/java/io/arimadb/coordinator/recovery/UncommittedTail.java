@@ -27,7 +27,7 @@ public final class UncommittedTail {
     public static boolean needsMoreWorkers(List<CatalogState> states, WorkerSurvey survey) {
         CatalogState last = states.getLast();
         // Without the lineage of a later term, only the absence of a block from all workers shows that it was aborted.
-        return !(hasLaterTerm(last, survey) ? survey.isComplete() : survey.hasQuorum(last))
+        return !(hasLaterTerm(last, survey) ? survey.isComplete() : survey.hasWitnessQuorum(last))
                 && !hasLaterLineage(last, survey)
                 && IntStream.range(findCommittedIndex(states, survey), states.size() - 1)
                         .anyMatch(index -> addsBlocks(states.get(index), states.get(index + 1))
@@ -43,7 +43,7 @@ public final class UncommittedTail {
     public static List<CatalogState> listCandidates(List<CatalogState> states, WorkerSurvey survey) {
         CatalogState last = states.getLast();
         boolean hasLaterTerm = hasLaterTerm(last, survey);
-        if (!hasLaterTerm && survey.hasQuorum(last)) {
+        if (!hasLaterTerm && survey.hasWitnessQuorum(last)) {
             return List.of(last);
         }
         int committedIndex = findCommittedIndex(states, survey);

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.recovery;
 
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.WorkerEntry;
@@ -16,20 +17,27 @@ import java.util.stream.Collectors;
  * @param latestPosition the default instance if no worker has seen any
  * @param lineage the latest one that a worker has seen, which may end before {@code latestPosition}
  * @param workerIds those that answered
+ * @param copiedIds those of {@code workerIds} whose directories are copies, which may have forgotten a position
  * @param failures one message for each worker that gave no answer
  */
 public record WorkerSurvey(
         CatalogPosition latestPosition,
         Lineage lineage,
         Set<Integer> workerIds,
+        Set<Integer> copiedIds,
         Set<BlockId> storedBlockIds,
         List<String> failures) {
 
     /** Returns the survey that holds if the workers without an answer have lost their blocks. Without a quorum, their positions are still missing. */
     public WorkerSurvey acceptWorkerLoss(CatalogState state) {
-        return hasQuorum(state)
-                ? new WorkerSurvey(latestPosition, lineage, workerIds, storedBlockIds, List.of())
+        return hasWitnessQuorum(state)
+                ? new WorkerSurvey(latestPosition, lineage, workerIds, copiedIds, storedBlockIds, List.of())
                 : this;
+    }
+
+    /** Returns whether only workers without an answer may know of a later cluster version than that of {@code recovered}. */
+    public boolean mayHaveMissedRaise(CatalogState recovered) {
+        return !recovered.getClusterVersion().isAtLeast(VersionRange.SUPPORTED.getLatestVersion()) && !hasWitnessQuorum(recovered);
     }
 
     /** Returns whether a block that is not in {@code storedBlockIds} exists nowhere. It may have moved to any worker. */
@@ -39,15 +47,24 @@ public record WorkerSurvey(
 
     /** Returns whether too few workers gave no answer to have witnessed a commit, or to hold all replicas of a block. */
     boolean hasQuorum(CatalogState state) {
+        return hasQuorumWithout(state, Set.of());
+    }
+
+    /** As {@link #hasQuorum}, where a copy counts as no answer. Only then is {@code latestPosition} that of the last acknowledged commit. */
+    boolean hasWitnessQuorum(CatalogState state) {
+        return hasQuorumWithout(state, copiedIds);
+    }
+
+    private boolean hasQuorumWithout(CatalogState state, Set<Integer> excludedIds) {
         // A worker with an emptied disk answers with id 0, and its former id is among the failures.
         int answerCount = workerIds.size() - (workerIds.contains(0) ? 1 : 0);
+        int missingCount = failures.size() + excludedIds.size();
         Set<Integer> missingIds = state.getWorkers().stream()
                 .map(WorkerEntry::id)
-                .filter(id -> !workerIds.contains(id))
+                .filter(id -> !workerIds.contains(id) || excludedIds.contains(id))
                 .collect(Collectors.toSet());
-        return isComplete()
-                || (failures.size()
-                                < Math.min(state.getReplicationFactor(), Math.ceilDiv(answerCount + failures.size(), 2))
+        return missingCount == 0
+                || (missingCount < Math.min(state.getReplicationFactor(), Math.ceilDiv(answerCount + failures.size(), 2))
                         && !new WitnessQuorums(false).coversOtherZones(state, missingIds));
     }
 

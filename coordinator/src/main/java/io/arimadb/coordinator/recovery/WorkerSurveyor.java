@@ -47,7 +47,7 @@ public final class WorkerSurveyor implements AutoCloseable {
     private final Map<NodeAddress, Answer> answers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, String> failureReasons = new ConcurrentHashMap<>();
 
-    private record Answer(WitnessSummary summary, List<BlockId> blockIds) {}
+    private record Answer(WitnessSummary summary, boolean isFromCopy, List<BlockId> blockIds) {}
 
     public WorkerSurveyor(CatalogState state, @Nullable TlsFiles tls) {
         this.state = state;
@@ -123,9 +123,9 @@ public final class WorkerSurveyor implements AutoCloseable {
     private Map<Integer, String> surveyWorker(NodeAddress address) {
         try {
             Channel channel = channels.getChannel(address);
-            WitnessSummary summary = WitnessServiceGrpc.newBlockingStub(channel)
-                    .withDeadlineAfter(TIMEOUT)
-                    .getSummary(Acknowledgement.getDefaultInstance());
+            WitnessServiceGrpc.WitnessServiceBlockingStub witness = WitnessServiceGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT);
+            WitnessSummary summary = witness.getSummary(Acknowledgement.getDefaultInstance());
+            boolean isFromCopy = witness.getPosition(Acknowledgement.getDefaultInstance()).getIsFromCopy();
             String clusterId = summary.getLatestCommit().getClusterId();
             if (!clusterId.isEmpty() && !clusterId.equals(state.getClusterId())) {
                 failureReasons.put(address, "it belongs to cluster " + clusterId);
@@ -138,7 +138,7 @@ public final class WorkerSurveyor implements AutoCloseable {
                     .stream()
                     .map(BlockMessages::fromMessage)
                     .toList();
-            answers.put(address, new Answer(summary, blockIds));
+            answers.put(address, new Answer(summary, isFromCopy, blockIds));
             return summary.getCatalog().getWorkerAddressesMap();
         } catch (RuntimeException e) {
             failureReasons.put(address, String.valueOf(RpcCalls.toException(e).getMessage()));
@@ -162,6 +162,10 @@ public final class WorkerSurveyor implements AutoCloseable {
                         .max(Comparator.comparing(Lineage::position, CatalogPositions.ORDER))
                         .orElse(Lineage.EMPTY),
                 workerIds,
+                answers.values().stream()
+                        .filter(Answer::isFromCopy)
+                        .map(answer -> answer.summary.getWorkerId())
+                        .collect(Collectors.toSet()),
                 answers.values().stream()
                         .flatMap(answer -> answer.blockIds.stream())
                         .collect(Collectors.toSet()),

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,7 +104,7 @@ class UncommittedTailTest {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
                 Lineage.EMPTY,
-                Set.of(1, 2),
+                Set.of(1, 2), Set.of(),
                 Set.of(committedId),
                 List.of());
 
@@ -117,7 +119,7 @@ class UncommittedTailTest {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
                 Lineage.EMPTY,
-                Set.of(1, 2),
+                Set.of(1, 2), Set.of(),
                 Set.of(),
                 List.of("worker 3"));
 
@@ -154,7 +156,7 @@ class UncommittedTailTest {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
                 Lineage.EMPTY,
-                Set.of(1, 3),
+                Set.of(1, 3), Set.of(),
                 Set.of(committedId),
                 List.of("worker 2"));
 
@@ -168,6 +170,45 @@ class UncommittedTailTest {
         var _ = recordState(() -> fixture.appendRows(TABLE, 1, 98));
 
         assertThat(needsMoreWorkers(Set.of(0, 1), List.of("worker 2"))).isTrue();
+    }
+
+    @Test
+    void copiedWorkerDoesNotRuleOutALeaderThatDiscardedADeletion() {
+        recordDeletion();
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 3), Set.of(1), Set.of(committedId), List.of("worker 2"));
+
+        assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isTrue();
+        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(states.getLast()))).containsExactly(states.getFirst());
+    }
+
+    @Test
+    void oneCopyAmongThreeWorkersLeavesAQuorum() {
+        recordDeletion();
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 2, 3), Set.of(1), Set.of(committedId), List.of());
+
+        assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isFalse();
+        assertThat(UncommittedTail.listCandidates(states, survey)).containsExactly(states.getLast());
+    }
+
+    /** The survey is the same if the insertion was acknowledged. */
+    @Test
+    @ExpectedToFail(value = "only the workers whose loss was accepted know the outcome", withExceptions = AssertionError.class)
+    void acceptedWorkerLossKeepsNoAbortedInsertion() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 1, 98));
+        WorkerSurvey survey = createSameTermSurvey(Set.of(), List.of("worker 1", "worker 2"));
+
+        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(states.getLast()))).containsExactly(states.getFirst());
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the operator knows the outcome of an undecidable entry", withExceptions = AssertionError.class)
+    void lastIndexThatKeepsAnAbortedDeletionIsRefused() {
+        recordDeletion();
+        List<CatalogState> candidates = UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId));
+
+        assertThatThrownBy(() -> UncommittedTail.selectCandidate(candidates, states.getLast().getLogIndex())).hasMessageContaining("--last-index");
     }
 
     @Test
@@ -287,7 +328,7 @@ class UncommittedTailTest {
                 .build();
         Lineage lineage = positionedStates.get(lastCommittedIndex).getLineage().withPosition(latest);
         return positionedStates.indexOf(chooseOnlyCandidate(
-                positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
+                positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(), Set.of(storedIds), List.of())));
     }
 
     private boolean needsMoreWorkers(Set<Integer> answeringWorkerIds, List<String> failures) {
@@ -296,7 +337,7 @@ class UncommittedTailTest {
 
     private static WorkerSurvey createSameTermSurvey(Set<Integer> answeringWorkerIds, List<String> failures) {
         return new WorkerSurvey(
-                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, answeringWorkerIds, Set.of(), failures);
+                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, answeringWorkerIds, Set.of(), Set.of(), failures);
     }
 
     private int chooseIndexInSameTerm(Set<Integer> answeringWorkerIds, List<String> failures) {
@@ -323,7 +364,7 @@ class UncommittedTailTest {
         return new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(witnessedTerm).build(),
                 Lineage.EMPTY,
-                Set.of(answeringWorkerId),
+                Set.of(answeringWorkerId), Set.of(),
                 Set.of(storedIds),
                 List.of());
     }

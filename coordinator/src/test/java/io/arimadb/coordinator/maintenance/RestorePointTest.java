@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.arimadb.coordinator.catalog.UserIdentity.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -189,7 +191,7 @@ class RestorePointTest extends MaintenanceTestBase {
         runRounds(3);
         assertThat(listPoints()).hasSize(1);
 
-        decommissionWorker(workerId);
+        decommissionDownWorker(workerId);
 
         runRoundsUntil(() -> cluster.membership.getWorkers().size() == 1);
         assertThat(listPoints()).isEmpty();
@@ -222,7 +224,7 @@ class RestorePointTest extends MaintenanceTestBase {
                 List.of(new ReplicaChange(blockId, List.of(replacedId), List.of(holderId)))));
         cluster.stopWorker(replacedId);
 
-        decommissionWorker(replacedId);
+        decommissionDownWorker(replacedId);
         runRounds(3);
 
         assertThat(listPoints()).hasSize(1);
@@ -252,6 +254,31 @@ class RestorePointTest extends MaintenanceTestBase {
         runRoundsUntil(() -> getReplicas(blockId).equals(List.of(2)));
         restoreTable(Optional.empty(), TABLE);
         assertKeys(List.of(1L, 2L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void pointWaitsForADrainingWorkerUntilThatIsDecommissionedWhileDown(boolean doesWorkerReturn) throws IOException {
+        startRetainingCluster(1, 1);
+        BlockId blockId = insertKeys(1, 2);
+        commit(transaction -> transaction.dropTable(TABLE));
+        cluster.addWorker();
+        decommissionWorker(1);
+        cluster.stopWorker(1);
+
+        runRounds(10);
+
+        assertThat(listPoints()).hasSize(1);
+        if (doesWorkerReturn) {
+            cluster.startWorker(1);
+            runRoundsUntil(() -> getReplicas(blockId).equals(List.of(2)));
+            restoreTable(Optional.empty(), TABLE);
+            assertKeys(List.of(1L, 2L));
+        } else {
+            decommissionDownWorker(1);
+            runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+            assertThat(listPoints()).isEmpty();
+        }
     }
 
     /** At cluster version 2, the worker may be of release 0.6.0, which does not report its fault. */
@@ -320,5 +347,9 @@ class RestorePointTest extends MaintenanceTestBase {
         assertThat(decoded.getUndo()).isEqualTo(state.getUndo());
         assertThat(decoded.getRetiredBlocks()).containsExactlyElementsOf(state.getRetiredBlocks());
         assertThat(CatalogCodec.encodeState(decoded)).isEqualTo(CatalogCodec.encodeState(state));
+    }
+
+    private void decommissionDownWorker(int workerId) {
+        cluster.catalog.execute(CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, workerId, List.of(workerId)));
     }
 }

@@ -315,6 +315,27 @@ class RetentionTest extends MaintenanceTestBase {
         assertThat(getReplicas(blockId)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void compactedSharedBlockHasTheLimitsOfADeletedOneOnceAllItsTablesAreDropped(boolean dropsCopyFirst) throws IOException {
+        startCluster(1, 1);
+        cluster.catalog.execute(UndoCommands.setRetention(FIRST_ADMINISTRATOR, Duration.ofDays(1)));
+        BlockId blockId = insertKeys(1, 100);
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
+        cluster.catalog.execute(UndoCommands.restoreTable(FIRST_ADMINISTRATOR, TABLE, Optional.empty(), "copy"));
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        for (String name : dropsCopyFirst ? List.of("copy", TABLE) : List.of(TABLE, "copy")) {
+            commit(transaction -> transaction.dropTable(name));
+            cluster.catalog.execute(UndoCommands.purgeTable(FIRST_ADMINISTRATOR, name));
+        }
+
+        reportNearlyFullWorker();
+        runRounds(3);
+
+        assertThat(getReplicas(blockId)).isEmpty();
+    }
+
     /** Returns whether a table of one-row blocks is compacted. */
     private boolean mergeNearTheLimitOfBlocks(boolean isCoordinatorDown) throws IOException {
         startCluster(1, 1);

@@ -163,6 +163,15 @@ class FollowerLogTest extends FollowerTestBase {
         cluster.setIsolated(0, true);
         cluster.startNodes(1, 2);
         await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.getCatalog(1).isReady());
+        // With an earlier term, the new leader would step down when coordinator 0 returns.
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            RaftCatalog leader = cluster.getCatalog(cluster.waitForLeader());
+            if (leader.getStatus().getTerm() > term) {
+                return true;
+            }
+            leader.transferLeadership();
+            return false;
+        });
         worker.losesPositions = false;
         createUser(1, "acknowledged");
 

@@ -125,7 +125,7 @@ class WitnessQuorumsTest {
     void recoveryHasNoQuorumWithoutTheWorkersOutsideADominantZone() {
         CatalogState state = createCatalog(3, "aaabc").read();
         WorkerSurvey survey = new WorkerSurvey(
-                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 2, 3), Set.of(), List.of("4", "5"));
+                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 2, 3), Set.of(), Set.of(), List.of("4", "5"));
 
         assertThat(survey.acceptWorkerLoss(state).failures()).hasSize(2);
     }
