@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
@@ -190,6 +191,16 @@ class UncommittedTailTest {
 
         assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isFalse();
         assertThat(UncommittedTail.listCandidates(states, survey)).containsExactly(states.getLast());
+    }
+
+    @Test
+    void onlyAQuorumOfWorkersRulesOutARaiseOfTheClusterVersion() {
+        WorkerSurvey emptySurvey = createSameTermSurvey(Set.of(), List.of("worker 1", "worker 2"));
+        try (InMemoryCatalog earlier = new InMemoryCatalog(2, 1024, ClusterVersion.SECOND)) {
+            assertThat(emptySurvey.mayHaveMissedRaise(earlier.read())).isTrue();
+            assertThat(createSameTermSurvey(Set.of(1, 3), List.of("worker 2")).mayHaveMissedRaise(earlier.read())).isFalse();
+        }
+        assertThat(emptySurvey.mayHaveMissedRaise(catalog.read())).isFalse();
     }
 
     /** The survey is the same if the insertion was acknowledged. */

@@ -1,5 +1,6 @@
 package io.arimadb.testing.fault;
 
+import java.util.stream.IntStream;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.proto.AssignerServiceGrpc;
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
@@ -40,8 +41,9 @@ record DriverFaults(FaultTarget target, ScriptedClient client, RandomGenerator r
             MethodDescriptor<?, ?> method = random.nextBoolean()
                     ? ChunkServiceGrpc.getProcessChunksMethod()
                     : AssignerServiceGrpc.getCommitOutcomesMethod();
+            List<Double> earlierCounts = countDrivenSearches();
             try (HeldCalls held = target.network().holdCalls(method)) {
-                searchAround(tables, () -> injectFault(fault, method.getFullMethodName(), held));
+                searchAround(tables, () -> injectFault(fault, method.getFullMethodName(), held, earlierCounts));
             }
             target.waitForRecovery();
         }
@@ -55,12 +57,12 @@ record DriverFaults(FaultTarget target, ScriptedClient client, RandomGenerator r
         }
     }
 
-    private void injectFault(Fault fault, String methodName, HeldCalls held) {
+    private void injectFault(Fault fault, String methodName, HeldCalls held, List<Double> earlierCounts) {
         // After a restart the leader may be the only driver, and it commits without a call.
         for (int count = 0; count < 50 && held.getReceivers().isEmpty(); count++) {
             Blocking.sleep(Duration.ofMillis(100));
         }
-        ProcessNode node = Choices.chooseElement(random, target.cluster().getCoordinators());
+        ProcessNode node = Choices.chooseElement(random, listBusyCoordinators(earlierCounts));
         LOG.info(
                 "{} {} while {} is held for {}; the leader is {}",
                 fault,
@@ -79,6 +81,23 @@ record DriverFaults(FaultTarget target, ScriptedClient client, RandomGenerator r
             node.resume();
             target.network().setFault(NetworkFault.NONE);
         }
+    }
+
+    /** Returns the leader, which commits all outcomes, and the coordinators that have started a search since {@code earlierCounts}. */
+    private List<ProcessNode> listBusyCoordinators(List<Double> earlierCounts) {
+        List<ProcessNode> coordinators = target.cluster().getCoordinators();
+        List<Double> counts = countDrivenSearches();
+        ProcessNode leader = target.findLeader();
+        return IntStream.range(0, coordinators.size())
+                .filter(id -> counts.get(id) > earlierCounts.get(id) || coordinators.get(id).equals(leader))
+                .mapToObj(coordinators::get)
+                .toList();
+    }
+
+    private List<Double> countDrivenSearches() {
+        return target.cluster().getCoordinators().stream()
+                .map(node -> node.waitForMetric("arimadb_searches_driven_total"))
+                .toList();
     }
 
     private NetworkFault createPartition(String nodeName) {

@@ -172,8 +172,10 @@ class HistoryCheckerTest {
         assertThat(findViolations()).containsExactly(Kind.NO_PROGRESS);
     }
 
-    @Test
-    void detectsFitThatFailsWhereSequentialFitSucceeds() {
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void detectsFitThatFailsWhereSequentialFitSucceeds(boolean isSameVersion) {
+        sharesEstimator = isSameVersion;
         addSearch(createFit("failed", Map.of()));
         assertThat(findViolations()).containsExactly(Kind.WRONG_MODEL);
     }

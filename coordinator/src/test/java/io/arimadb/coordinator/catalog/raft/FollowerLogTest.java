@@ -164,14 +164,14 @@ class FollowerLogTest extends FollowerTestBase {
         cluster.startNodes(1, 2);
         await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.getCatalog(1).isReady());
         // With an earlier term, the new leader would step down when coordinator 0 returns.
-        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
-            RaftCatalog leader = cluster.getCatalog(cluster.waitForLeader());
-            if (leader.getStatus().getTerm() > term) {
-                return true;
-            }
-            leader.transferLeadership();
-            return false;
-        });
+        var _ = cluster.getCatalog(cluster.waitForLeader())
+                .getDivision()
+                .getRaftServer()
+                .appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(createHeader("0"))
+                        .setLeaderTerm(term)
+                        .setLeaderCommit(-1)
+                        .build());
         worker.losesPositions = false;
         createUser(1, "acknowledged");
 

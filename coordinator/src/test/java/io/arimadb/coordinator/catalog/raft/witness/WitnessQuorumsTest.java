@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,6 +96,23 @@ class WitnessQuorumsTest {
 
         assertThat(QUORUMS.confirmsCommit(state, toConfirmed(state), Set.of(1, 2, 3)))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the missing workers are a quorum, and may have confirmed a commit", withExceptions = AssertionError.class)
+    void coordinatorRestartsWhileADominantZoneIsLost() {
+        CatalogState state = createCatalog(3, "aaabc").read();
+
+        assertThat(QUORUMS.completesSurvey(state, List.copyOf(state.getWorkers()), Set.of(1, 2, 3)))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a quorum spans two zones unless one is dominant", withExceptions = AssertionError.class)
+    void workersOfOneOfThreeEqualZonesConfirmACommit() {
+        CatalogState state = createCatalog(3, "aaabbbccc").read();
+
+        assertThat(QUORUMS.confirmsCommit(state, toConfirmed(state), Set.of(1, 2, 3))).isTrue();
     }
 
     @Test
