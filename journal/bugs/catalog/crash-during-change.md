@@ -19,9 +19,7 @@ A copy has no effect until its generation starts. Repeating the check just befor
 **Tests.** `CoordinatorChangeTest.newCoordinatorThatRestartedAfterItsCheckVotesBesideALostDisk` and `newCoordinatorReceivesTheStartInPlaceOfOneThatStaysAndIsDown`. The simulation now requires progress with one
 coordinator down at any step of a change, and excuses no second bad disk. It fails with `NO_DIRECTORY_ID` and with `NO_START_TRANSFER`.
 
-Of 20,000 seeds, with 59,398 changes and 70,935 bad disks, none lost a confirmed commit. In 15, an old disk undid an unconfirmed entry that another coordinator had applied: 10 of those stopped the cluster, and
-in 5 all coordinators served but the check of equal states failed. In those 5, one or two coordinators kept a state that is not that of their log. Whether Ratis allows that is untested.
-Before these fixes, 29 seeds ended without progress, under the weaker check, and one of them (9911) with the same symptom as those 5.
-`CatalogSimulationTest` replays one seed of each kind as an expected failure.
+Of 20,000 seeds, with 59,398 changes and 70,935 bad disks, none lost a confirmed commit. Before these fixes, 29 seeds ended without progress, under the weaker check.
+In 15, [an old disk undid an unconfirmed entry](undone-unconfirmed-entry.md).
 
 **Cost.** In that fault, statements wait for one transfer of the catalog. A new coordinator of release 0.6.0 has neither fix.

@@ -24,4 +24,11 @@ A model that tested the catalog cut only that link (`consensus_follower_without_
 **Fix.** A status names its sender's leader. A round also fails if another voter has a leader, and this coordinator either follows none or gets no reply from it. An election is unaffected, since no voter
 keeps a leader during one. A login that waits for the leader's entries ends in the same way (`LoginTest`).
 
-**Cost.** Two bytes in each status. Peers of release 0.6.0 name no leader, so the delay remains beside them. Open sessions of that follower still wait 30 s for each statement.
+**Cost.** Two bytes in each status. Peers of release 0.6.0 name no leader, so the delay remains beside them.
+
+## Open sessions of that follower
+
+Each of their statements still waited 30 s. After 5 s of rounds with a majority but without the leader, a read or an unsent record now fails at once with `57P03`. Rounds without a majority do not count, so a statement
+still outlasts a partition of up to 30 s. A record that was sent still waits for its outcome (`LoginTest.followerThatIsCutOffFromOnlyTheLeaderRefusesStatements`).
+
+**Cost.** A statement no longer outlasts a cut of that one link of 5 to 30 s, and is refused for up to one status round after the link returns.

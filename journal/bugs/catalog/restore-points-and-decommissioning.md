@@ -12,5 +12,13 @@ after which a draining worker that is down is removed too. The time counts only 
 
 **Tests.** `RestorePointTest.pointSurvivesARestartDuringADecommissioning` and `pointWithLostRowsDoesNotKeepARunningWorkerDraining`.
 
-**Cost.** Such a decommissioning takes 60 s longer, and waits for any other worker that is down. The catalog does not record whether a worker was down when it was decommissioned, so the points are still discarded if only the draining
-workers stay down for over 60 s.
+**Cost.** Such a decommissioning takes 60 s longer, and waits for any other worker that is down.
+
+## A draining worker that is only down
+
+A point was still discarded if its draining workers stayed down for over 60 s, since the catalog could not tell them from workers that the operator had given up.
+
+**Fix.** From cluster version 3, it records whether a worker was live when it was last decommissioned. Such a worker's replicas never count as lost while it is down
+(`RestorePointTest.pointWaitsForADrainingWorkerUntilThatIsDecommissionedWhileDown`). At version 2, a snapshot of release 0.6.0 would drop the field.
+
+**Cost.** A worker that fails for good while it drains, with the last replica of a point's block, stays `draining` until the point expires or the call is repeated.

@@ -10,4 +10,13 @@
 
 **Tests.** `RetentionTest.sharedBlockHasTheLimitsOfADeletedOneOnceItsTableIsDropped`, and `sharedBlockThatAnotherTableCompactedStaysForTheStoppedCoordinator` for the opposite case.
 
-**Cost.** Two bytes of a snapshot for each shared block. One that a table has compacted still waits for the coordinator, even after all its tables are dropped.
+**Cost.** Two bytes of a snapshot for each shared block.
+
+## A shared block that a table has compacted
+
+It still waited for the coordinator after all its tables were dropped, because the catalog did not know which of them had moved its rows.
+
+**Fix.** From cluster version 3, the catalog keeps their ids, also once the block is retired, and DROP and TRUNCATE remove theirs (`RetentionTest.compactedSharedBlockHasTheLimitsOfADeletedOneOnceAllItsTablesAreDropped`).
+For a block that was shared earlier they are unknown, so it waits as before.
+
+**Cost.** A few bytes for each such block. DROP and TRUNCATE scan the shared blocks, as they do the retired ones.

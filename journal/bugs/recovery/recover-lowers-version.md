@@ -9,7 +9,10 @@ A release that lacks that version refuses to recover.
 
 **Tests.** `RollingUpgradeTest.recoveryFromACatalogBeforeTheRaiseKeepsTheVersion`, `ClusterVersionTest.recoveryRepeatsALostRaiseWithItsMigration`.
 
-**Cost.** None.
+**Without workers.** If too few workers answer and the survivor never heard of the raise, nothing that `recover` can read shows it. So it refuses a catalog below the release's latest version in that state,
+unless `--accept-worker-loss` says that the disks with the later formats are gone (`UncommittedTailTest.onlyAQuorumOfWorkersRulesOutARaiseOfTheClusterVersion`).
 
-**What remains.** If no worker answers and the survivor never heard of the raise, nothing that `recover` can read shows it. The same holds for a wrong `--last-index`, and for `--accept-worker-loss` with workers that
-return: both options exist for the states in which the evidence is missing, and the command refuses those states without them.
+**Cost.** A recovery at cluster version 2 needs N - W + 1 workers, or that option.
+
+**What remains.** A wrong `--last-index` inside the listed range, and `--accept-worker-loss` for workers that return, cannot be detected: both options exist for the states in which the evidence is missing,
+and the command refuses those states without them. `UncommittedTailTest` has an expected failure for each.

@@ -99,7 +99,8 @@ public final class RecoverCommand implements Callable<Integer> {
             if (!acceptsWorkerLoss && UncommittedTail.needsMoreWorkers(states, survey)) {
                 reportObstacle(WORKER_SHORTAGE);
             } else if (!acceptsWorkerLoss && survey.mayHaveMissedRaise(recovered)) {
-                reportObstacle(UNKNOWN_VERSION.formatted(recovered.getClusterVersion().number()));
+                reportObstacle(
+                        UNKNOWN_VERSION.formatted(recovered.getClusterVersion().number()));
             } else if (lastIndex == null && candidates.size() > 1) {
                 LossReport.describeUndecidableEntries(candidates).forEach(System.out::println);
                 reportObstacle(UNDECIDABLE_ENTRIES.formatted(

@@ -1,14 +1,14 @@
 package io.arimadb.coordinator.catalog;
 
-import java.util.Map;
-import java.util.Set;
-import com.google.common.collect.Sets;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.storage.BlockId;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -102,13 +102,17 @@ record BlockRegistry(
                 blockId,
                 new Sharing(
                         block == null ? 1 : 0,
-                        block != null && block.isNeededForRecovery() ? ImmutableSortedSet.of(block.tableId()) : ImmutableSortedSet.of()));
+                        block != null && block.isNeededForRecovery()
+                                ? ImmutableSortedSet.of(block.tableId())
+                                : ImmutableSortedSet.of()));
         // The snapshots of earlier versions do not record whether the rows have moved.
         return withSharing(
                 blockId,
                 new Sharing(
                         sharing.tableCount + 1,
-                        clusterVersion.isAtLeast(ClusterVersion.THIRD) ? sharing.movingTableIds : Sharing.UNKNOWN_TABLE_IDS));
+                        clusterVersion.isAtLeast(ClusterVersion.THIRD)
+                                ? sharing.movingTableIds
+                                : Sharing.UNKNOWN_TABLE_IDS));
     }
 
     BlockRegistry withSharing(BlockId blockId, Sharing sharing) {
@@ -116,7 +120,9 @@ record BlockRegistry(
                 replicas,
                 sharing.tableCount > 0 ? retired.minus(blockId) : retired,
                 uncommittedByTransactionId,
-                sharing.tableCount > 0 || sharing.hasKnownMovingTables() ? sharingsById.plus(blockId, sharing) : sharingsById.minus(blockId));
+                sharing.tableCount > 0 || sharing.hasKnownMovingTables()
+                        ? sharingsById.plus(blockId, sharing)
+                        : sharingsById.minus(blockId));
     }
 
     /** Records that a table no longer lists the block. The last table of a shared block retires it for all of them. */
@@ -130,7 +136,10 @@ record BlockRegistry(
         return remaining.tableCount > 0
                 ? result
                 : result.retireBlock(new RetiredBlock(
-                        block.id(), RetiredBlock.SHARED_TABLE_ID, block.lastTransactionId(), remaining.mayHaveMovedRows()));
+                        block.id(),
+                        RetiredBlock.SHARED_TABLE_ID,
+                        block.lastTransactionId(),
+                        remaining.mayHaveMovedRows()));
     }
 
     /** Records that all rows of a table are deleted, including those that it has moved out of shared blocks. */
@@ -140,7 +149,8 @@ record BlockRegistry(
             Sharing sharing = entry.getValue();
             if (sharing.movingTableIds.contains(tableId)) {
                 Sharing remaining = new Sharing(
-                        sharing.tableCount, ImmutableSortedSet.copyOf(Sets.difference(sharing.movingTableIds, Set.of(tableId))));
+                        sharing.tableCount,
+                        ImmutableSortedSet.copyOf(Sets.difference(sharing.movingTableIds, Set.of(tableId))));
                 result = result.withSharing(entry.getKey(), remaining);
                 if (!remaining.mayHaveMovedRows()) {
                     result = result.markUnlisted(entry.getKey());
@@ -160,14 +170,18 @@ record BlockRegistry(
                 ? this
                 : new BlockRegistry(
                         replicas,
-                        retired.plus(blockId, new RetiredBlock(blockId, block.tableId(), block.lastTransactionId(), false)),
+                        retired.plus(
+                                blockId, new RetiredBlock(blockId, block.tableId(), block.lastTransactionId(), false)),
                         uncommittedByTransactionId,
                         sharingsById.minus(blockId));
     }
 
     BlockRegistry releaseBlock(BlockId blockId) {
         return new BlockRegistry(
-                replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId, sharingsById.minus(blockId));
+                replicas.minus(blockId),
+                retired.minus(blockId),
+                uncommittedByTransactionId,
+                sharingsById.minus(blockId));
     }
 
     BlockRegistry changeReplicas(CatalogCommand.ChangeReplicas.Change change, WorkerRegistry workers) {

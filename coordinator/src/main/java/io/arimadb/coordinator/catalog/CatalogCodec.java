@@ -213,7 +213,11 @@ public final class CatalogCodec {
         BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList())
                 .withSharing(
                         blockId,
-                        new BlockRegistry.Sharing(message.getSharingTableCount(), message.getHasUnmovedRows() || message.getMovingTableIdsCount() > 0 ? ImmutableSortedSet.copyOf(message.getMovingTableIdsList()) : BlockRegistry.Sharing.UNKNOWN_TABLE_IDS));
+                        new BlockRegistry.Sharing(
+                                message.getSharingTableCount(),
+                                message.getHasUnmovedRows() || message.getMovingTableIdsCount() > 0
+                                        ? ImmutableSortedSet.copyOf(message.getMovingTableIdsList())
+                                        : BlockRegistry.Sharing.UNKNOWN_TABLE_IDS));
         if (message.hasUncommittedTableName()) {
             return extended.putUncommittedBlock(new UncommittedBlock(
                     blockId, message.getUncommittedTableName(), message.getUncommittedByteCount()));

@@ -89,8 +89,8 @@ public final class CatalogCommands {
     /** As {@link #registerWorker(NodeAddress, String)}, and sets the worker's zone. */
     public static CatalogCommand registerWorker(NodeAddress address, String zone, String diskId) {
         return CatalogCommand.newBuilder()
-                .setRegisterWorker(
-                        CatalogMessages.toMessage(new WorkerEntry(0, address, zone, diskId, WorkerState.ACTIVE, 0, 0, false)))
+                .setRegisterWorker(CatalogMessages.toMessage(
+                        new WorkerEntry(0, address, zone, diskId, WorkerState.ACTIVE, 0, 0, false)))
                 .build();
     }
 

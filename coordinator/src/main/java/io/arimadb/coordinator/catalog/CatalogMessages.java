@@ -175,6 +175,7 @@ public final class CatalogMessages {
                 message.getDiskId(),
                 WorkerState.valueOf(message.getState()),
                 message.getVersion(),
-                message.getZoneVersion(), message.getWasDecommissionedLive());
+                message.getZoneVersion(),
+                message.getWasDecommissionedLive());
     }
 }

@@ -16,7 +16,14 @@ import io.arimadb.rpc.NodeAddress;
  *     before cluster version 3
  */
 public record WorkerEntry(
-        int id, NodeAddress address, String zone, String diskId, WorkerState state, long version, long zoneVersion, boolean wasDecommissionedLive) {
+        int id,
+        NodeAddress address,
+        String zone,
+        String diskId,
+        WorkerState state,
+        long version,
+        long zoneVersion,
+        boolean wasDecommissionedLive) {
     /** Throws {@code WORKER_DECOMMISSIONED} if this worker's data directory may not register again. */
     public void checkNotRemoved() {
         if (state == WorkerState.REMOVED) {

@@ -1,8 +1,8 @@
 package io.arimadb.coordinator.catalog;
 
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
@@ -41,7 +41,8 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                 diskId,
                 known.map(WorkerEntry::state).orElse(WorkerState.ACTIVE),
                 version,
-                zoneVersion, known.filter(WorkerEntry::wasDecommissionedLive).isPresent());
+                zoneVersion,
+                known.filter(WorkerEntry::wasDecommissionedLive).isPresent());
     }
 
     private int chooseId(NodeAddress address) {
@@ -54,7 +55,11 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
 
     /** Removing a worker that is down costs no capacity, and its lost rows cannot be deleted until then. */
     WorkerRegistry decommissionWorker(
-            int workerId, List<Integer> downWorkerIds, int replicationFactor, long version, ClusterVersion clusterVersion) {
+            int workerId,
+            List<Integer> downWorkerIds,
+            int replicationFactor,
+            long version,
+            ClusterVersion clusterVersion) {
         if (getWorker(workerId).state() == WorkerState.REMOVED) {
             throw createUndefinedWorkerException(workerId);
         }
@@ -98,9 +103,17 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
         return putState(worker, state, version, /* wasDecommissionedLive= */ false);
     }
 
-    private WorkerRegistry putState(WorkerEntry worker, WorkerState state, long version, boolean wasDecommissionedLive) {
+    private WorkerRegistry putState(
+            WorkerEntry worker, WorkerState state, long version, boolean wasDecommissionedLive) {
         return putWorker(new WorkerEntry(
-                worker.id(), worker.address(), worker.zone(), worker.diskId(), state, version, worker.zoneVersion(), wasDecommissionedLive));
+                worker.id(),
+                worker.address(),
+                worker.zone(),
+                worker.diskId(),
+                state,
+                version,
+                worker.zoneVersion(),
+                wasDecommissionedLive));
     }
 
     boolean isAnyRemoved(List<Integer> workerIds) {

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import io.arimadb.coordinator.catalog.WorkerEntry;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.RestorePoint;
 import io.arimadb.coordinator.catalog.RetiredBlock;
+import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.storage.BlockId;
 import java.time.Instant;
@@ -111,7 +111,9 @@ final class RestorePointExpiry {
     /** Only the decommissioning of a worker that is down declares its disk lost. */
     private boolean isAbandoned(int workerId) {
         return view.isDraining(workerId)
-                && !state.findWorker(workerId).map(WorkerEntry::wasDecommissionedLive).orElse(true)
+                && !state.findWorker(workerId)
+                        .map(WorkerEntry::wasDecommissionedLive)
+                        .orElse(true)
                 && !requireNonNull(view.getWorkers().get(workerId)).live();
     }
 

@@ -47,7 +47,9 @@ public final class LossReport {
         survey.failures().forEach(failure -> lines.add("Unknown: no answer from " + failure));
         survey.copiedIds().stream()
                 .sorted()
-                .forEach(id -> lines.add("Unknown: what worker %d saw after its data directory was copied. It counts as no witness.".formatted(id)));
+                .forEach(id -> lines.add(
+                        "Unknown: what worker %d saw after its data directory was copied. It counts as no witness."
+                                .formatted(id)));
         return lines;
     }
 

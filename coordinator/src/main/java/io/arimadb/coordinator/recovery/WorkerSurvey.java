@@ -1,10 +1,10 @@
 package io.arimadb.coordinator.recovery;
 
-import io.arimadb.rpc.VersionRange;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.raft.witness.WitnessQuorums;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.storage.BlockId;
 import java.util.List;
@@ -37,7 +37,8 @@ public record WorkerSurvey(
 
     /** Returns whether only workers without an answer may know of a later cluster version than that of {@code recovered}. */
     public boolean mayHaveMissedRaise(CatalogState recovered) {
-        return !recovered.getClusterVersion().isAtLeast(VersionRange.SUPPORTED.getLatestVersion()) && !hasWitnessQuorum(recovered);
+        return !recovered.getClusterVersion().isAtLeast(VersionRange.SUPPORTED.getLatestVersion())
+                && !hasWitnessQuorum(recovered);
     }
 
     /** Returns whether a block that is not in {@code storedBlockIds} exists nowhere. It may have moved to any worker. */
@@ -64,7 +65,8 @@ public record WorkerSurvey(
                 .filter(id -> !workerIds.contains(id) || excludedIds.contains(id))
                 .collect(Collectors.toSet());
         return missingCount == 0
-                || (missingCount < Math.min(state.getReplicationFactor(), Math.ceilDiv(answerCount + failures.size(), 2))
+                || (missingCount
+                                < Math.min(state.getReplicationFactor(), Math.ceilDiv(answerCount + failures.size(), 2))
                         && !new WitnessQuorums(false).coversOtherZones(state, missingIds));
     }
 

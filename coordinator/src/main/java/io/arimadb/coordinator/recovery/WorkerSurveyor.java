@@ -123,9 +123,11 @@ public final class WorkerSurveyor implements AutoCloseable {
     private Map<Integer, String> surveyWorker(NodeAddress address) {
         try {
             Channel channel = channels.getChannel(address);
-            WitnessServiceGrpc.WitnessServiceBlockingStub witness = WitnessServiceGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT);
+            WitnessServiceGrpc.WitnessServiceBlockingStub witness =
+                    WitnessServiceGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT);
             WitnessSummary summary = witness.getSummary(Acknowledgement.getDefaultInstance());
-            boolean isFromCopy = witness.getPosition(Acknowledgement.getDefaultInstance()).getIsFromCopy();
+            boolean isFromCopy =
+                    witness.getPosition(Acknowledgement.getDefaultInstance()).getIsFromCopy();
             String clusterId = summary.getLatestCommit().getClusterId();
             if (!clusterId.isEmpty() && !clusterId.equals(state.getClusterId())) {
                 failureReasons.put(address, "it belongs to cluster " + clusterId);

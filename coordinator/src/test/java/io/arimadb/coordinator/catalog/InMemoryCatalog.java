@@ -61,6 +61,16 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
         publishState(CatalogRecovery.createRecoveredState(survivor, term, records.size(), term, 0));
     }
 
+    /** Continues from a decoded snapshot of the state, as after a restart. */
+    public synchronized void reloadSnapshot() {
+        records.add(CatalogRecord.getDefaultInstance());
+        publishState(CatalogStateMachine.applyRecord(
+                CatalogCodec.decodeState(CatalogCodec.encodeState(getLocalState())),
+                records.getLast(),
+                epoch.get(),
+                records.size()));
+    }
+
     /** Returns this catalog as a follower sees it, whose local state advances only with its own reads and commands. */
     public Catalog createFollowerView() {
         AtomicReference<CatalogState> localState = new AtomicReference<>(getLocalState());

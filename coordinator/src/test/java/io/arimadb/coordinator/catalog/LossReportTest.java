@@ -40,7 +40,10 @@ class LossReportTest {
                     .setLogIndex(100)
                     .build();
             return LossReport.describeLoss(
-                    survivor, recovered, 0, new WorkerSurvey(witnessed, Lineage.EMPTY, Set.of(1), Set.of(), Set.of(), List.of()));
+                    survivor,
+                    recovered,
+                    0,
+                    new WorkerSurvey(witnessed, Lineage.EMPTY, Set.of(1), Set.of(), Set.of(), List.of()));
         }
     }
 }

@@ -1,15 +1,14 @@
 package io.arimadb.coordinator.catalog;
 
-import io.arimadb.rpc.ClusterVersion;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.arimadb.coordinator.recovery.LossReport;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
@@ -21,6 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncommittedTailTest {
     private static final String TABLE = "load";
@@ -105,7 +105,8 @@ class UncommittedTailTest {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
                 Lineage.EMPTY,
-                Set.of(1, 2), Set.of(),
+                Set.of(1, 2),
+                Set.of(),
                 Set.of(committedId),
                 List.of());
 
@@ -120,7 +121,8 @@ class UncommittedTailTest {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
                 Lineage.EMPTY,
-                Set.of(1, 2), Set.of(),
+                Set.of(1, 2),
+                Set.of(),
                 Set.of(),
                 List.of("worker 3"));
 
@@ -157,7 +159,8 @@ class UncommittedTailTest {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
                 Lineage.EMPTY,
-                Set.of(1, 3), Set.of(),
+                Set.of(1, 3),
+                Set.of(),
                 Set.of(committedId),
                 List.of("worker 2"));
 
@@ -177,17 +180,28 @@ class UncommittedTailTest {
     void copiedWorkerDoesNotRuleOutALeaderThatDiscardedADeletion() {
         recordDeletion();
         WorkerSurvey survey = new WorkerSurvey(
-                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 3), Set.of(1), Set.of(committedId), List.of("worker 2"));
+                CatalogPosition.getDefaultInstance(),
+                Lineage.EMPTY,
+                Set.of(1, 3),
+                Set.of(1),
+                Set.of(committedId),
+                List.of("worker 2"));
 
         assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isTrue();
-        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(states.getLast()))).containsExactly(states.getFirst());
+        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(states.getLast())))
+                .containsExactly(states.getFirst());
     }
 
     @Test
     void oneCopyAmongThreeWorkersLeavesAQuorum() {
         recordDeletion();
         WorkerSurvey survey = new WorkerSurvey(
-                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 2, 3), Set.of(1), Set.of(committedId), List.of());
+                CatalogPosition.getDefaultInstance(),
+                Lineage.EMPTY,
+                Set.of(1, 2, 3),
+                Set.of(1),
+                Set.of(committedId),
+                List.of());
 
         assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isFalse();
         assertThat(UncommittedTail.listCandidates(states, survey)).containsExactly(states.getLast());
@@ -198,28 +212,37 @@ class UncommittedTailTest {
         WorkerSurvey emptySurvey = createSameTermSurvey(Set.of(), List.of("worker 1", "worker 2"));
         try (InMemoryCatalog earlier = new InMemoryCatalog(2, 1024, ClusterVersion.SECOND)) {
             assertThat(emptySurvey.mayHaveMissedRaise(earlier.read())).isTrue();
-            assertThat(createSameTermSurvey(Set.of(1, 3), List.of("worker 2")).mayHaveMissedRaise(earlier.read())).isFalse();
+            assertThat(createSameTermSurvey(Set.of(1, 3), List.of("worker 2")).mayHaveMissedRaise(earlier.read()))
+                    .isFalse();
         }
         assertThat(emptySurvey.mayHaveMissedRaise(catalog.read())).isFalse();
     }
 
     /** The survey is the same if the insertion was acknowledged. */
     @Test
-    @ExpectedToFail(value = "only the workers whose loss was accepted know the outcome", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the workers whose loss was accepted know the outcome",
+            withExceptions = AssertionError.class)
     void acceptedWorkerLossKeepsNoAbortedInsertion() {
         var _ = recordState(() -> fixture.appendRows(TABLE, 1, 98));
         WorkerSurvey survey = createSameTermSurvey(Set.of(), List.of("worker 1", "worker 2"));
 
-        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(states.getLast()))).containsExactly(states.getFirst());
+        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(states.getLast())))
+                .containsExactly(states.getFirst());
     }
 
     @Test
-    @ExpectedToFail(value = "only the operator knows the outcome of an undecidable entry", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the operator knows the outcome of an undecidable entry",
+            withExceptions = AssertionError.class)
     void lastIndexThatKeepsAnAbortedDeletionIsRefused() {
         recordDeletion();
-        List<CatalogState> candidates = UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId));
+        List<CatalogState> candidates =
+                UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId));
 
-        assertThatThrownBy(() -> UncommittedTail.selectCandidate(candidates, states.getLast().getLogIndex())).hasMessageContaining("--last-index");
+        assertThatThrownBy(() -> UncommittedTail.selectCandidate(
+                        candidates, states.getLast().getLogIndex()))
+                .hasMessageContaining("--last-index");
     }
 
     @Test
@@ -339,7 +362,8 @@ class UncommittedTailTest {
                 .build();
         Lineage lineage = positionedStates.get(lastCommittedIndex).getLineage().withPosition(latest);
         return positionedStates.indexOf(chooseOnlyCandidate(
-                positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(), Set.of(storedIds), List.of())));
+                positionedStates,
+                new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(), Set.of(storedIds), List.of())));
     }
 
     private boolean needsMoreWorkers(Set<Integer> answeringWorkerIds, List<String> failures) {
@@ -375,7 +399,8 @@ class UncommittedTailTest {
         return new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(witnessedTerm).build(),
                 Lineage.EMPTY,
-                Set.of(answeringWorkerId), Set.of(),
+                Set.of(answeringWorkerId),
+                Set.of(),
                 Set.of(storedIds),
                 List.of());
     }

@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import io.arimadb.coordinator.catalog.UserIdentity;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.arimadb.coordinator.catalog.UserIdentity.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,7 @@ import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.catalog.RestorePoint;
 import io.arimadb.coordinator.catalog.UndoCommands;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
@@ -31,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restore points keep their blocks, and restored tables share them. */
 class RestorePointTest extends MaintenanceTestBase {
@@ -265,6 +265,7 @@ class RestorePointTest extends MaintenanceTestBase {
         cluster.addWorker();
         decommissionWorker(1);
         cluster.stopWorker(1);
+        cluster.catalog.reloadSnapshot();
 
         runRounds(10);
 
@@ -350,6 +351,7 @@ class RestorePointTest extends MaintenanceTestBase {
     }
 
     private void decommissionDownWorker(int workerId) {
-        cluster.catalog.execute(CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, workerId, List.of(workerId)));
+        cluster.catalog.execute(
+                CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, workerId, List.of(workerId)));
     }
 }

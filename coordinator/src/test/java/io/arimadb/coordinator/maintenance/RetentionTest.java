@@ -317,7 +317,8 @@ class RetentionTest extends MaintenanceTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void compactedSharedBlockHasTheLimitsOfADeletedOneOnceAllItsTablesAreDropped(boolean dropsCopyFirst) throws IOException {
+    void compactedSharedBlockHasTheLimitsOfADeletedOneOnceAllItsTablesAreDropped(boolean dropsCopyFirst)
+            throws IOException {
         startCluster(1, 1);
         cluster.catalog.execute(UndoCommands.setRetention(FIRST_ADMINISTRATOR, Duration.ofDays(1)));
         BlockId blockId = insertKeys(1, 100);
@@ -328,6 +329,7 @@ class RetentionTest extends MaintenanceTestBase {
         for (String name : dropsCopyFirst ? List.of("copy", TABLE) : List.of(TABLE, "copy")) {
             commit(transaction -> transaction.dropTable(name));
             cluster.catalog.execute(UndoCommands.purgeTable(FIRST_ADMINISTRATOR, name));
+            cluster.catalog.reloadSnapshot();
         }
 
         reportNearlyFullWorker();

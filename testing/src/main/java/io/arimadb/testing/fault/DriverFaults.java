@@ -1,6 +1,5 @@
 package io.arimadb.testing.fault;
 
-import java.util.stream.IntStream;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.proto.AssignerServiceGrpc;
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
@@ -11,6 +10,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,7 +89,8 @@ record DriverFaults(FaultTarget target, ScriptedClient client, RandomGenerator r
         List<Double> counts = countDrivenSearches();
         ProcessNode leader = target.findLeader();
         return IntStream.range(0, coordinators.size())
-                .filter(id -> counts.get(id) > earlierCounts.get(id) || coordinators.get(id).equals(leader))
+                .filter(id -> counts.get(id) > earlierCounts.get(id)
+                        || coordinators.get(id).equals(leader))
                 .mapToObj(coordinators::get)
                 .toList();
     }

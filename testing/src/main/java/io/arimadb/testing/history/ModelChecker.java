@@ -41,7 +41,8 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
             Rows rows = Rows.applyChanges(changes);
             Optional<String> difference = fits.stream()
                     // With an explicit gap policy, no version may fail a fit that this one completes.
-                    .filter(fit -> reference.sharesEstimator() || (!fit.isComplete() && search.spec().onGap() != null))
+                    .filter(fit -> reference.sharesEstimator()
+                            || (!fit.isComplete() && search.spec().onGap() != null))
                     .flatMap(fit -> compareWithSequentialFit(fit, rows).stream())
                     .findFirst();
             if (difference.isEmpty()) {

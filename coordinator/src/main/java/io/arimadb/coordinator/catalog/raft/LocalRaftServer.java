@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import io.arimadb.coordinator.catalog.AppliedState;
 import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.AppliedState;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
@@ -26,6 +25,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -143,10 +143,14 @@ final class LocalRaftServer implements AutoCloseable {
         long commitIndex = current.getRaftLog().getLastCommittedIndex();
         SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
         for (LogEntryProto entry : entries) {
-            TermIndex local = entry.getIndex() <= commitIndex ? current.getRaftLog().getTermIndex(entry.getIndex()) : null;
+            TermIndex local =
+                    entry.getIndex() <= commitIndex ? current.getRaftLog().getTermIndex(entry.getIndex()) : null;
             if (local != null && local.getTerm() != entry.getTerm()) {
                 if (snapshot == null || snapshot.getIndex() < local.getIndex()) {
-                    restart(current, () -> LOGGER.warn("Restarting the catalog's Raft server: the leader lacks entry {}", local));
+                    restart(
+                            current,
+                            () -> LOGGER.warn(
+                                    "Restarting the catalog's Raft server: the leader lacks entry {}", local));
                 }
                 throw new IOException("the leader lacks the committed entry %s".formatted(local));
             }

@@ -43,7 +43,8 @@ final class QuorumTracker {
         } else {
             long now = nanoClock.getAsLong();
             shortageStartNanos = OptionalLong.of(shortageStartNanos.orElse(now));
-            linkFailureStartNanos = hasMajority ? OptionalLong.of(linkFailureStartNanos.orElse(now)) : OptionalLong.empty();
+            linkFailureStartNanos =
+                    hasMajority ? OptionalLong.of(linkFailureStartNanos.orElse(now)) : OptionalLong.empty();
             isQuorumLost = now - shortageStartNanos.getAsLong() > Admission.SURVEY_TIMEOUT.toNanos();
             isLeaderLinkLost = now - linkFailureStartNanos.orElse(now) > Admission.SURVEY_TIMEOUT.toNanos();
         }

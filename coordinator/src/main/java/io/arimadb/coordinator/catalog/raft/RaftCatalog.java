@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import java.util.function.Predicate;
-import io.arimadb.coordinator.catalog.AppliedState;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
@@ -10,6 +8,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.coordinator.catalog.AbstractCatalog;
+import io.arimadb.coordinator.catalog.AppliedState;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
@@ -41,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
@@ -458,7 +458,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     .mergeConfirmation(
                             leader.getHistory().getClusterId(),
                             leader.getHistory().getConfirmedCommit());
-            if (waitForState(state -> state.getLogIndex() >= leader.getCommitIndex() || reader.isSealed(), precondition)) {
+            if (waitForState(
+                    state -> state.getLogIndex() >= leader.getCommitIndex() || reader.isSealed(), precondition)) {
                 reader.getQuorumTracker().recordQuorum();
                 CatalogState reached = getLocalState();
                 if (reader.isSealed()) {
@@ -472,12 +473,16 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                 boolean isDecided = waitForState(
                         _ -> {
                             AppliedState latest = getAppliedState();
-                            return latest.includesCommitsOf(leader) || latest.term() > leader.getTerm() || reader.isSealed();
+                            return latest.includesCommitsOf(leader)
+                                    || latest.term() > leader.getTerm()
+                                    || reader.isSealed();
                         },
                         precondition);
                 if (isDecided && getNode().findFailure().isEmpty()) {
                     AppliedState applied = getAppliedState();
-                    return applied.includesCommitsOf(leader) && !reader.isSealed() ? applied.state() : readLatestState(precondition);
+                    return applied.includesCommitsOf(leader) && !reader.isSealed()
+                            ? applied.state()
+                            : readLatestState(precondition);
                 }
             }
         }

@@ -1,11 +1,11 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.coordinator.catalog.AppliedState;
 import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.DiskMonitor;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.AppliedState;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
@@ -395,7 +395,8 @@ final class RaftNode implements AutoCloseable {
     }
 
     void compareLiveWorkers(CoordinatorStatus local, List<CoordinatorStatus> statuses) {
-        reachGuard.recordRound(local, owner.liveWorkerIds.get(), statuses, localState.get().getReplicationFactor());
+        reachGuard.recordRound(
+                local, owner.liveWorkerIds.get(), statuses, localState.get().getReplicationFactor());
     }
 
     /** Throws if entries from this leader could overwrite commits that only the follower has. */

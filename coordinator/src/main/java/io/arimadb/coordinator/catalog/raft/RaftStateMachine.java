@@ -1,10 +1,10 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.coordinator.catalog.AppliedState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.catalog.AppliedState;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;

@@ -1,11 +1,11 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +40,11 @@ final class WorkerReachGuard {
         return nanoClock.getAsLong() - yieldEndNanos < 0;
     }
 
-    void recordRound(CoordinatorStatus local, List<Integer> liveWorkerIds, List<CoordinatorStatus> peers, int replicationFactor) {
+    void recordRound(
+            CoordinatorStatus local,
+            List<Integer> liveWorkerIds,
+            List<CoordinatorStatus> peers,
+            int replicationFactor) {
         int peerCount = peers.stream()
                 .filter(StallGuard::isHealthyVoter)
                 .mapToInt(CoordinatorStatus::getLiveWorkerCount)
@@ -51,7 +55,8 @@ final class WorkerReachGuard {
         lastLiveNanosById.values().removeIf(liveNanos -> now - liveNanos >= SHORTAGE_TIMEOUT.toNanos());
         if (!local.getLeader() || !isShort(liveWorkerIds.size(), peerCount, replicationFactor) || isYielding()) {
             shortageStartNanos = now;
-        } else if (now - shortageStartNanos >= SHORTAGE_TIMEOUT.toNanos() && isShort(lastLiveNanosById.size(), peerCount, replicationFactor)) {
+        } else if (now - shortageStartNanos >= SHORTAGE_TIMEOUT.toNanos()
+                && isShort(lastLiveNanosById.size(), peerCount, replicationFactor)) {
             LOGGER.warn(
                     "Giving up the leadership: {} workers are live here, but {} at another coordinator",
                     liveWorkerIds.size(),

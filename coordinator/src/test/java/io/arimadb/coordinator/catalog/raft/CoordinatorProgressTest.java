@@ -281,7 +281,8 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(1_000_000).build(),
                 Lineage.EMPTY,
-                Set.of(1, 2, 3), Set.of(),
+                Set.of(1, 2, 3),
+                Set.of(),
                 cluster.getCatalog(0).read().getTable("readings").blocksById().keySet(),
                 List.of());
         cluster.stopNodes(0);

@@ -1,11 +1,8 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
@@ -23,6 +20,9 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,12 +146,18 @@ class FollowerLogTest extends FollowerTestBase {
     void recordReplacesAnAppliedEmptyEntryThatAnOldDiskHasUndone() throws IOException {
         TermIndex previous = getLastEntry();
         commitEmptyEntry(previous);
-        CatalogRecord record = CatalogRecord.newBuilder().setNonce(LogEntries.createNonce()).build();
-
-        await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(() -> sendCommittedRecord(term + 1, previous, record));
+        CatalogRecord record =
+                CatalogRecord.newBuilder().setNonce(LogEntries.createNonce()).build();
 
         await().atMost(CatalogCluster.TIMEOUT)
-                .until(() -> cluster.getCatalog(0).getLocalState().getLineage().includesRecord(record.getNonce(), previous.getIndex() + 1));
+                .ignoreExceptions()
+                .until(() -> sendCommittedRecord(term + 1, previous, record));
+
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(0)
+                        .getLocalState()
+                        .getLineage()
+                        .includesRecord(record.getNonce(), previous.getIndex() + 1));
     }
 
     /** Coordinator 0 has applied more entries than the new leader's log has, and none of them is in that log. */
@@ -177,13 +183,16 @@ class FollowerLogTest extends FollowerTestBase {
 
         cluster.setIsolated(0, false);
 
-        CatalogState state = await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(cluster.getCatalog(0)::read, _ -> true);
+        CatalogState state =
+                await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(cluster.getCatalog(0)::read, _ -> true);
         assertThat(state.findUser("acknowledged")).isPresent();
     }
 
     private void commitEmptyEntry(TermIndex previous) throws IOException {
-        assertThat(sendCommittedRecord(term, previous, CatalogRecord.getDefaultInstance())).isTrue();
-        await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.getCatalog(0).getLocalState().getLogIndex() > previous.getIndex());
+        assertThat(sendCommittedRecord(term, previous, CatalogRecord.getDefaultInstance()))
+                .isTrue();
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(0).getLocalState().getLogIndex() > previous.getIndex());
     }
 
     private boolean sendCommittedRecord(long leaderTerm, TermIndex previous, CatalogRecord record) throws IOException {

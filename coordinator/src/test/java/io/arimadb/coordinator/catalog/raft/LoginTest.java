@@ -1,12 +1,12 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.coordinator.catalog.CatalogState;
 import static io.arimadb.coordinator.catalog.User.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
@@ -48,16 +48,19 @@ class LoginTest extends RaftCatalogTestBase {
         int leaderId = cluster.waitForLeader();
         int followerId = (leaderId + 1) % 3;
         RaftCatalog follower = cluster.getCatalog(followerId);
-        List<PausableLink> links = List.of(cluster.getLink(leaderId, followerId), cluster.getLink(followerId, leaderId));
+        List<PausableLink> links =
+                List.of(cluster.getLink(leaderId, followerId), cluster.getLink(followerId, leaderId));
         links.forEach(link -> link.setPaused(true));
 
         assertThatThrownBy(follower::read)
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
                 .hasMessageContaining("cut off from the leader");
-        assertThatThrownBy(() -> createUser(followerId, "refused")).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThatThrownBy(() -> createUser(followerId, "refused"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
 
         links.forEach(link -> link.setPaused(false));
-        CatalogState state = await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(follower::read, _ -> true);
+        CatalogState state =
+                await().atMost(CatalogCluster.TIMEOUT).ignoreExceptions().until(follower::read, _ -> true);
         assertThat(state.findUser("refused")).isEmpty();
     }
 

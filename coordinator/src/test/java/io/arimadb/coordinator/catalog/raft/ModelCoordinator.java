@@ -1,8 +1,9 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.arimadb.coordinator.catalog.AppliedState;
+
 import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.AppliedState;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.WitnessReports;
@@ -250,7 +251,8 @@ final class ModelCoordinator {
         List<CoordinatorStatus> statuses = Stream.concat(Stream.of(this), listReachablePeers().stream())
                 .map(ModelCoordinator::getStatus)
                 .toList();
-        Optional<CoordinatorStatus> leader = Quorum.findConfirmedLeader(statuses, getPeers().size())
+        Optional<CoordinatorStatus> leader = Quorum.findConfirmedLeader(
+                        statuses, getPeers().size())
                 .filter(status -> status.getTerm() >= appliedTerm || isOrderedByIndex())
                 .filter(status -> state.getLogIndex() >= status.getCommitIndex());
         if (!isVoter() || leader.isEmpty() || isSealed()) {
@@ -261,10 +263,13 @@ final class ModelCoordinator {
             return hasSurveyed ? readState() : Optional.empty();
         }
         guard.verifyRead(earlierReports, state);
-        if (hasFoundRollback() || !(new AppliedState(state, appliedTerm).includesCommitsOf(leader.get()) || isOrderedByIndex())) {
+        if (hasFoundRollback()
+                || !(new AppliedState(state, appliedTerm).includesCommitsOf(leader.get()) || isOrderedByIndex())) {
             return Optional.empty();
         }
-        ModelCoordinator source = simulation.findReachable(this, getPeers().get(leader.get().getCoordinatorId())).orElseThrow();
+        ModelCoordinator source = simulation
+                .findReachable(this, getPeers().get(leader.get().getCoordinatorId()))
+                .orElseThrow();
         assertThat(state.equals(source.log.getPrefix(state.getLogIndex()).state))
                 .as("the state of a read is that of the leader's log: %s%s", this, source)
                 .isTrue();
@@ -517,8 +522,12 @@ final class ModelCoordinator {
         if (last.getIndex() > committed.getIndex()) {
             committed = last;
             history.recordProgress(last.state);
-            AppliedState applied = new AppliedState(last.state, last.getPrefix(last.state.getLogIndex()).termIndex.getTerm());
-            if (isOrderedByIndex() ? last.state.getLogIndex() > state.getLogIndex() : applied.supersedes(new AppliedState(state, appliedTerm))) {
+            AppliedState applied = new AppliedState(
+                    last.state,
+                    last.getPrefix(last.state.getLogIndex()).termIndex.getTerm());
+            if (isOrderedByIndex()
+                    ? last.state.getLogIndex() > state.getLogIndex()
+                    : applied.supersedes(new AppliedState(state, appliedTerm))) {
                 state = applied.state();
                 appliedTerm = applied.term();
             }

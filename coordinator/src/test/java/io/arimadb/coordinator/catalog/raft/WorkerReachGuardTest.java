@@ -1,13 +1,13 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

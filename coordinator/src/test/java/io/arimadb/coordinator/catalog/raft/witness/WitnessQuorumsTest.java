@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WitnessQuorumsTest {
     private static final WitnessQuorums QUORUMS = new WitnessQuorums(false);
@@ -99,7 +99,9 @@ class WitnessQuorumsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the missing workers are a quorum, and may have confirmed a commit", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the missing workers are a quorum, and may have confirmed a commit",
+            withExceptions = AssertionError.class)
     void coordinatorRestartsWhileADominantZoneIsLost() {
         CatalogState state = createCatalog(3, "aaabc").read();
 
@@ -112,7 +114,8 @@ class WitnessQuorumsTest {
     void workersOfOneOfThreeEqualZonesConfirmACommit() {
         CatalogState state = createCatalog(3, "aaabbbccc").read();
 
-        assertThat(QUORUMS.confirmsCommit(state, toConfirmed(state), Set.of(1, 2, 3))).isTrue();
+        assertThat(QUORUMS.confirmsCommit(state, toConfirmed(state), Set.of(1, 2, 3)))
+                .isTrue();
     }
 
     @Test
@@ -143,7 +146,12 @@ class WitnessQuorumsTest {
     void recoveryHasNoQuorumWithoutTheWorkersOutsideADominantZone() {
         CatalogState state = createCatalog(3, "aaabc").read();
         WorkerSurvey survey = new WorkerSurvey(
-                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, Set.of(1, 2, 3), Set.of(), Set.of(), List.of("4", "5"));
+                CatalogPosition.getDefaultInstance(),
+                Lineage.EMPTY,
+                Set.of(1, 2, 3),
+                Set.of(),
+                Set.of(),
+                List.of("4", "5"));
 
         assertThat(survey.acceptWorkerLoss(state).failures()).hasSize(2);
     }
