@@ -276,6 +276,13 @@ class FileDialectTest {
                 .isEqualTo(EXPECTED_ROWS);
     }
 
+    @Test
+    void skipsRepeatedHeaderThatEndsWithADelimiter() throws Exception {
+        Path file = writeFile("ts,kwh,\n2024-01-01 00:00,0,\nts,kwh,\n2024-01-01 01:00,1,\n");
+
+        loadIntoNewTable(file).assertIsSeries("2024-01-01T00:00", 60, 2);
+    }
+
     private Path writeFile(String content) throws IOException {
         return Files.writeString(directory.resolve("data.csv"), content);
     }

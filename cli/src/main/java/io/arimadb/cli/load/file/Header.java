@@ -38,7 +38,7 @@ record Header(List<String> names, int cellCount, long line, long firstDataLine, 
         return row.number() >= firstDataLine
                 && (!mayRecur
                         || !row.getCell(0).equals(names.getFirst())
-                        || !row.cells().equals(names));
+                        || !row.cells().subList(0, row.getWidth()).equals(names));
     }
 
     private static void checkSkippedRows(Path path, List<Row> rows, long headerLine, long dataLine) {
