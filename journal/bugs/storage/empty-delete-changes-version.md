@@ -9,10 +9,11 @@ Case `madlib_false_conflict_and_row_id`, found by a model testing the MADlib fun
 
 The mark raises the catalog to format version 7, and backups to 6.
 Conflict checks ignore the mark, so every log replays with the same outcomes, and a snapshot without it is only conservative.
-A DELETE of a gap within a block still counts as a change. Marked ranges also count towards the change log's 4,096 entries.
+A DELETE of a gap within a block still counted as a change. Marked ranges also count towards the change log's 4,096 entries.
 On real processes (`empty_delete_check.py`), either gave a needless forecast warning, while forecasts, new fits and an open DELETE were unaffected.
-Deleting gaps in a tight loop failed 6 of 20 calls of `madlib.arima_train` with `40001`, as any write at its start does. An exact mark would have to
-come from the statement's row count, in a new field of the log record.
+Deleting gaps in a tight loop failed 6 of 20 calls of `madlib.arima_train` with `40001`, as any write at its start does. From cluster version 3, the mark
+also comes from the statement's row count, if that is 0 and of the version that the commit changes (`FittedRowsTest.deleteOfAGapWithinABlockKeepsTheFitCurrent`,
+`CatalogStateMachineTest.deletionThatCountedNoRowsChangesNoneUnlessTheCountIsStale`). Its cost: the count omits a part of a lost block, so a DELETE of only such rows gives no forecast warning.
 
 **Failed attempt.** c03f122a committed nothing for such a DELETE if it was its own transaction. That missed a DELETE within BEGIN,
 and broke the set-up of six fault cases, which fill the log with such statements. Omitting the ranges from the change log was

@@ -13,4 +13,21 @@ The same review found that `LargeKeyMatcher` required only one selected row to b
 
 **Tests.** In `RowEditorTest`: `tombstonesOfSmallStatementsMayExceedOneRecord`, `transactionNearItsMemoryLimitJoinsAdjacentSeries` and `selectedRowOfALargeKeyMustBeStored`.
 
-**Cost.** The joined tombstones conflict with later readings of their partition. Each statement replays the earlier tombstones of its transaction, so the 170 UPDATEs take 110 s instead of 30 s, on a loaded machine with heaps of 256 MiB.
+**Cost.** The joined tombstones conflict with later readings of their partition.
+
+## Repeated UPDATEs were slow
+
+The 170 UPDATEs then took 110 s instead of the 30 s of release 0.6.0. Each statement previews its transaction three times, and each preview sorted and merged the 2,000 ranges of every earlier statement.
+
+A preview now skips a delete whose ranges a later one of the same table encloses, which leaves the same blocks and tombstones (`SupersededDeletesTest`). The commit still applies all of them.
+Caching a preview between statements was rejected: any catalog record invalidates it, and it would retain memory while the transaction is idle.
+
+One run each on four cores of a heavily loaded machine, with heaps of 256 MiB. The processor times include JIT compilation.
+
+| Build | Coordinator's processor time | Of that, previews | Workers' processor time | Elapsed |
+|---|---|---|---|---|
+| 0.6.0 | 42 s | | 20 s | 49 s |
+| Before | 213 s | 57 s, and much of 51 s of garbage collection | | 370 s, under a higher load |
+| After | 79 s | 5 s | 87 s | 88 s |
+
+The workers still read the blocks of the earlier UPDATEs: exact tombstones hide all their rows, but enclose none of them. Joining the tombstones would bring back the conflicts with later readings.

@@ -22,9 +22,12 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.pcollections.PSortedMap;
 
@@ -46,6 +49,9 @@ final class TableEditor {
 
     /** By table name, the keys of the pending tombstones at which this transaction stores rows again that it does not delete. */
     private final ListMultimap<String, KeyRange> rewrittenRanges = ArrayListMultimap.create();
+
+    /** The tables whose pending tombstones all come from deletes that have counted no row in the current version. */
+    private final Set<String> namesWithoutRemovedRows = new HashSet<>();
 
     private record Changes(long snapshotVersion, TimeRange times, KeyRangeSet keys) {}
 
@@ -77,7 +83,11 @@ final class TableEditor {
     }
 
     private void applyStatements(UserIdentity actor, List<TableStatement> statements) {
+        BitSet skippedIndexes = isPreview ? SupersededDeletes.findIndexes(statements) : new BitSet();
         for (int index = 0; index < statements.size(); index++) {
+            if (skippedIndexes.get(index)) {
+                continue;
+            }
             TableStatement statement = statements.get(index);
             if (statement.hasCreate()) {
                 createTable(previous.users.getUser(actor), statement);
@@ -185,9 +195,7 @@ final class TableEditor {
         CommitOrder order = new CommitOrder(version, statementIndex);
         switch (statement.getKindCase()) {
             case APPEND -> appendBlocks(table, statement, order);
-            case DELETE ->
-                TableStatements.listChangedRanges(statement)
-                        .forEach(range -> deleteRange(table, new Tombstone(range, order)));
+            case DELETE -> deleteRanges(table, statement, order);
             case TRUNCATE -> deleteAllRows(table, order);
             case DROP -> {
                 if (statement.getSuccessorName().isEmpty()) {
@@ -302,7 +310,24 @@ final class TableEditor {
                         previous.getClusterVersion()));
     }
 
+    /** Only the first delete of a SQL statement has the count of all. */
+    private void deleteRanges(TableSnapshot table, TableStatement delete, CommitOrder order) {
+        TableStatement.RemovedRows removed = delete.getRemovedRows();
+        boolean followsEmptyDelete = namesWithoutRemovedRows.contains(table.name());
+        boolean removesNoRows = delete.hasRemovedRows()
+                ? removed.getRowCount() == 0
+                        && table.id() != TableSnapshot.UNCOMMITTED_ID
+                        && removed.getCountedVersion() == order.version() - 1
+                        && (followsEmptyDelete || !pendingTombstones.containsKey(table.name()))
+                : followsEmptyDelete;
+        TableStatements.listChangedRanges(delete).forEach(range -> deleteRange(table, new Tombstone(range, order)));
+        if (removesNoRows && previous.getClusterVersion().isAtLeast(ClusterVersion.THIRD)) {
+            namesWithoutRemovedRows.add(table.name());
+        }
+    }
+
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {
+        namesWithoutRemovedRows.remove(table.name());
         pendingTombstones.put(table.name(), tombstone);
     }
 
@@ -325,7 +350,7 @@ final class TableEditor {
         List<Tombstone> added = pendingTombstones.removeAll(tableName);
         TableSnapshot table = requireNonNull(next.tables.get(tableName));
         List<KeyRange> ranges = Lists.transform(added, Tombstone::range);
-        KeyRangeSet rowKeys = TombstoneSweeps.findVisibleKeys(table, new KeyRangeSet(ranges));
+        KeyRangeSet rowKeys = namesWithoutRemovedRows.remove(tableName) ? KeyRangeSet.EMPTY : TombstoneSweeps.findVisibleKeys(table, new KeyRangeSet(ranges));
         KeyRangeSet rewrittenKeys = new KeyRangeSet(rewrittenRanges.removeAll(tableName));
         table = retireBlocks(
                         table,

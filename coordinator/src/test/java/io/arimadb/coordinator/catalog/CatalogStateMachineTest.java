@@ -318,6 +318,22 @@ class CatalogStateMachineTest {
                 () -> fixture.commitStatements(owner, TableStatements.withSnapshotVersion(deletion, before.version())));
     }
 
+    @Test
+    void deletionThatCountedNoRowsChangesNoneUnlessTheCountIsStale() {
+        TableSnapshot before = getTable();
+        KeyRange range = new KeyRange(20, 29);
+        TableStatement deletion =
+                TableStatements.withRemovedRows(TableStatements.deleteRange(before, range), 0, before.version());
+
+        fixture.commitStatements(owner, deletion);
+        assertThat(getTable().getRowRangesChangedSince(before.version())).isEqualTo(KeyRangeSet.EMPTY);
+
+        fixture.appendRows("load", 0, 99);
+        long appendedVersion = getTable().version();
+        fixture.commitStatements(owner, deletion);
+        assertThat(getTable().getRowRangesChangedSince(appendedVersion)).isEqualTo(KeyRangeSet.of(range));
+    }
+
     private TableSnapshot getTable() {
         return catalog.read().getTable("load");
     }

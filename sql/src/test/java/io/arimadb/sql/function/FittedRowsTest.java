@@ -137,6 +137,24 @@ class FittedRowsTest extends SqlTestBase {
     }
 
     @Test
+    void deleteOfAGapWithinABlockKeepsTheFitCurrent() throws SQLException {
+        execute("CREATE TABLE t AS SELECT 10 * i AS ts, sin(i * i) AS value FROM generate_series(1, 500) i");
+        String forecastSql = "SELECT * FROM arima_forecast(%s, 1)"
+                .formatted(queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')")
+                        .getFirst());
+
+        try (Statement statement = connection.createStatement()) {
+            execute("DELETE FROM t WHERE ts BETWEEN 101 AND 109 OR ts BETWEEN 201 AND 209");
+            statement.execute(forecastSql);
+            assertThat((Throwable) statement.getWarnings()).isNull();
+
+            execute("DELETE FROM t WHERE ts = 301; DELETE FROM t WHERE ts = 310; DELETE FROM t WHERE ts = 311");
+            statement.execute(forecastSql);
+            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("has changed since");
+        }
+    }
+
+    @Test
     void madlibSucceedsWhileRowsAreAppended() throws Exception {
         execute("SELECT arima_generate('growing_input', 500)");
         AtomicBoolean isFinished = new AtomicBoolean();
