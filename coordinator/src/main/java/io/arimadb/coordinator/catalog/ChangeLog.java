@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.Lists;
 import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
@@ -23,6 +24,9 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
     /** More ranges are coarsened, so that scattered corrections do not displace the whole log. */
     private static final int MAX_ADDED_COUNT = 1024;
 
+    /** A statement on a table of many series reads each range of times separately. */
+    private static final int MAX_TIME_RANGE_COUNT = 16;
+
     /** From cluster version 2 on, a full log with times does not merge this many newest entries, against which small commits are checked. */
     private static final int EXACT_ENTRY_COUNT = MAX_ENTRY_COUNT / 2;
 
@@ -32,7 +36,7 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
     /**
      * One range that {@code version} changed.
      *
-     * @param hasNoRows whether it is a deleted range that no block could match. Snapshots of earlier releases lack this
+     * @param hasNoRows whether it is a deleted range that no block could match, or in which its statement counted no row. Snapshots of earlier releases lack this
      *     flag, so it may differ between replicas, and no command's outcome may depend on it.
      * @param times encloses the changed times. A range of packed keys that spans several series has all times of its partition
      */
@@ -101,6 +105,25 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
             trimmed = trimmed.minus(0);
         }
         return new ChangeLog(baseVersion, trimmed);
+    }
+
+    /** Returns ascending, disjoint ranges that cover the times of all changes after {@code olderVersion}. */
+    List<TimeRange> listTimesChangedSince(long olderVersion, KeyCodec codec) {
+        if (olderVersion < baseVersion) {
+            return List.of(TimeRange.ALL);
+        }
+        List<KeyRange> ranges = new ArrayList<>();
+        for (int index = entries.size() - 1; index >= 0 && entries.get(index).version() > olderVersion; index--) {
+            Entry entry = entries.get(index);
+            TimeRange keyTimes = codec.decodeRange(entry.range());
+            new KeyRange(keyTimes.firstTime(), keyTimes.lastTime())
+                    .intersect(new KeyRange(
+                            entry.times().firstTime(), entry.times().lastTime()))
+                    .ifPresent(ranges::add);
+        }
+        return Lists.transform(
+                new KeyRangeSet(ranges).coarsen(MAX_TIME_RANGE_COUNT).ranges(),
+                range -> new TimeRange(range.firstKey(), range.lastKey()));
     }
 
     KeyRangeSet getRangesChangedSince(long olderVersion, Predicate<Entry> filter) {

@@ -27,7 +27,8 @@ final class SupersededDeletes {
                 laterRangesByStart = new HashMap<>();
             } else if (statement.getDeletedKeyStepsCount() > 0) {
                 List<KeyRange> ranges = TableStatements.listChangedRanges(statement);
-                Start start = new Start(statement.getTableName(), ranges.getFirst().firstKey());
+                Start start =
+                        new Start(statement.getTableName(), ranges.getFirst().firstKey());
                 if (enclosesAll(laterRangesByStart.getOrDefault(start, List.of()), ranges)) {
                     indexes.set(index);
                 } else {
@@ -42,7 +43,8 @@ final class SupersededDeletes {
     private static boolean enclosesAll(List<KeyRange> outerRanges, List<KeyRange> ranges) {
         int outerIndex = 0;
         for (KeyRange range : ranges) {
-            while (outerIndex < outerRanges.size() && outerRanges.get(outerIndex).lastKey() < range.lastKey()) {
+            while (outerIndex < outerRanges.size()
+                    && outerRanges.get(outerIndex).lastKey() < range.lastKey()) {
                 outerIndex++;
             }
             if (outerIndex == outerRanges.size() || !outerRanges.get(outerIndex).encloses(range)) {

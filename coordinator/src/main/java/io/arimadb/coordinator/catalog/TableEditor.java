@@ -350,7 +350,9 @@ final class TableEditor {
         List<Tombstone> added = pendingTombstones.removeAll(tableName);
         TableSnapshot table = requireNonNull(next.tables.get(tableName));
         List<KeyRange> ranges = Lists.transform(added, Tombstone::range);
-        KeyRangeSet rowKeys = namesWithoutRemovedRows.remove(tableName) ? KeyRangeSet.EMPTY : TombstoneSweeps.findVisibleKeys(table, new KeyRangeSet(ranges));
+        KeyRangeSet rowKeys = namesWithoutRemovedRows.remove(tableName)
+                ? KeyRangeSet.EMPTY
+                : TombstoneSweeps.findVisibleKeys(table, new KeyRangeSet(ranges));
         KeyRangeSet rewrittenKeys = new KeyRangeSet(rewrittenRanges.removeAll(tableName));
         table = retireBlocks(
                         table,

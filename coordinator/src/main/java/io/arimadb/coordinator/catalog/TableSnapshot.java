@@ -156,6 +156,11 @@ public record TableSnapshot(
                         olderVersion, entry -> entry.times().overlaps(times));
     }
 
+    /** Returns ascending, disjoint ranges that cover the time of every row written or deleted after {@code olderVersion}, which is not newer than this snapshot. */
+    public List<TimeRange> listTimesChangedSince(long olderVersion) {
+        return changeLog.listTimesChangedSince(olderVersion, schema.getKeyCodec());
+    }
+
     /** Like {@link #getRangesChangedSince}, without the deleted ranges that no block could match. Not for conflict checks. */
     public KeyRangeSet getRowRangesChangedSince(long olderVersion) {
         return getRowRangesChangedSince(olderVersion, TimeRange.ALL);

@@ -42,9 +42,10 @@ class SupersededDeletesTest {
     void nameCanBelongToAnotherTableAfterARename() {
         TableStatement delete = deleteKeys("first", 1, 3);
 
-        assertThat(SupersededDeletes.findIndexes(
+        assertThat(
+                        SupersededDeletes.findIndexes(
                                 List.of(delete, TableStatements.renameTable(getTable("first"), "third"), delete))
-                        .stream())
+                                .stream())
                 .isEmpty();
     }
 

@@ -1,7 +1,5 @@
 package io.arimadb.sql.command;
 
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -22,12 +20,12 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
+import java.util.Optional;
 
 /** Runs ALTER TABLE. */
 public record AlterCommands(QueryEngine engine, QueryContext context) {
     private static final String COMMAND_TAG = "ALTER TABLE";
     private static final String STAGED_NAME = "arimadb altered table";
-    private static final int MAX_COPIED_ID_COUNT = 1 << 16;
 
     public String renameTable(Statement.RenameTable rename) {
         if (!shouldSkip(rename.tableName(), rename.ifExists())) {
@@ -45,14 +43,16 @@ public record AlterCommands(QueryEngine engine, QueryContext context) {
     /** Every block has all columns of its table, so the rows are copied to a new one, which replaces it. */
     public String addColumns(Statement.AddColumns add) {
         if (!shouldSkip(add.tableName(), add.ifExists())) {
-            var _ = context.getTransaction().runOnOneSnapshot(() -> copyWithColumns(add));
+            context.getTransaction()
+                    .runOnOneSnapshot(() -> copyWithColumns(add))
+                    .ifPresent(SuccessorTable::catchUpAndReplace);
             add.notices().forEach(context::sendNotice);
         }
         return COMMAND_TAG;
     }
 
-    /** Returns whether a column was added. */
-    private boolean copyWithColumns(Statement.AddColumns add) {
+    /** Returns the copy, unless no column is added or the copy has replaced the table already. */
+    private Optional<SuccessorTable> copyWithColumns(Statement.AddColumns add) {
         Transaction transaction = context.getTransaction();
         TableSnapshot table;
         TableSchema schema;
@@ -69,27 +69,22 @@ public record AlterCommands(QueryEngine engine, QueryContext context) {
             series = view.getSeries(table.name());
         }
         if (schema.equals(table.schema())) {
-            return false;
+            return Optional.empty();
         }
         String stagedName = context.reserveTemporaryName(STAGED_NAME);
         transaction.createTable(stagedName, schema);
-        // The table's change log, which the copy inherits, has keys with these ordinals.
-        for (List<Integer> ordinals :
-                Iterables.partition(ContiguousSet.closedOpen(0, series.size()), MAX_COPIED_ID_COUNT)) {
-            var _ = transaction.addSeries(
-                    stagedName,
-                    Lists.transform(
-                            ordinals,
-                            ordinal -> series.getId(
-                                    ordinal, schema.getSeriesColumn().type())));
-        }
+        SuccessorTable successor = new SuccessorTable(transaction, table, stagedName, schema);
+        successor.copySeries(series);
         Statement.Query rows = new Statement.Query("SELECT * FROM public." + SqlQuoting.quoteIdentifier(table.name()));
         var _ = new InsertCommands(engine, context)
                 .planInsertQuery(new Statement.InsertQuery(stagedName, List.of(), rows), List.of())
                 .action()
                 .apply(List.of());
+        if (successor.canCatchUp()) {
+            return Optional.of(successor);
+        }
         transaction.replaceTable(table.name(), stagedName);
-        return true;
+        return Optional.empty();
     }
 
     private TableSchema extendSchema(TableSnapshot table, List<Statement.AddedColumn> additions) {

@@ -167,7 +167,7 @@ class AlterTableTest extends SqlTestBase {
 
     @Test
     @ExpectedToFail(
-            value = "ADD COLUMN copies the rows of its snapshot, and conflicts with any later commit",
+            value = "ADD COLUMN conflicts with any commit after the end of its statement",
             withExceptions = SQLException.class)
     void addsAColumnWhileARowIsCommitted() throws SQLException {
         execute(KEYED_TABLE);

@@ -1,0 +1,148 @@
+package io.arimadb.sql.command;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.coordinator.table.KeySelection;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.RowCursor;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The uncommitted copy, with more columns, by which ADD COLUMN replaces a table. The commit conflicts with any write after the snapshot that the copy has, so the
+ * times that change during one round of copying are copied again in the next, until a round finds no change. Not thread-safe.
+ */
+final class SuccessorTable {
+    private static final int MAX_COPIED_ID_COUNT = 1 << 16;
+    private static final int MAX_ROUND_COUNT = 100;
+
+    /** The rounds end once they have copied as many rows as the table had, or this many if it had fewer. */
+    private static final long MIN_ROW_BUDGET = 1 << 20;
+
+    private final Transaction transaction;
+    private final String name;
+    private final TableSchema schema;
+
+    /** The version of the table whose rows the copy has. */
+    private TableSnapshot source;
+
+    private int seriesCount;
+    private long rowBudget;
+
+    /** {@code transaction} has created the table {@code name}. The caller fills it with the rows of {@code source}. */
+    SuccessorTable(Transaction transaction, TableSnapshot source, String name, TableSchema schema) {
+        this.transaction = transaction;
+        this.source = source;
+        this.name = name;
+        this.schema = schema;
+        rowBudget = Math.max(MIN_ROW_BUDGET, source.sumStoredRows());
+    }
+
+    /** Adds the series that the copy lacks, in order. The source's change log, which the copy inherits, has keys with these ordinals. */
+    void copySeries(SeriesDictionary series) {
+        for (List<Integer> ordinals :
+                Iterables.partition(ContiguousSet.closedOpen(seriesCount, series.size()), MAX_COPIED_ID_COUNT)) {
+            var _ = transaction.addSeries(
+                    name,
+                    Lists.transform(
+                            ordinals,
+                            ordinal -> series.getId(
+                                    ordinal, schema.getSeriesColumn().type())));
+        }
+        seriesCount = series.size();
+    }
+
+    /** Returns whether the source has times and a committed version, and its later rows can have NULL in the added columns. */
+    boolean canCatchUp() {
+        return schema.hasTimeColumn()
+                && source.id() != TableSnapshot.UNCOMMITTED_ID
+                && !transaction.hasWritten(source.name())
+                && listAddedColumns().stream().noneMatch(Column::notNull);
+    }
+
+    void catchUpAndReplace() {
+        boolean isReplaced = false;
+        for (int round = 1; !isReplaced; round++) {
+            boolean isLastRound = round == MAX_ROUND_COUNT;
+            isReplaced = transaction.runOnOneSnapshot(() -> runRound(isLastRound));
+        }
+    }
+
+    /** Brings the copy to the held snapshot, and returns whether it has replaced the table. */
+    private boolean runRound(boolean isLastRound) {
+        List<TimeRange> times;
+        try (ReadView view = transaction.openView()) {
+            var _ = view.getCatalogState()
+                    .findTable(source.name())
+                    .filter(table -> table.id() == source.id())
+                    .orElseThrow(() -> TableStatements.createDropError(source.name()));
+            // This confirms and pins the table.
+            var _ = view.getTable(source.name());
+            TableSnapshot latest = view.getCatalogState().getTable(source.name());
+            times = latest.listTimesChangedSince(source.version());
+            source = latest;
+            if (!times.isEmpty()) {
+                copySeries(view.getSeries(source.name()));
+                copyTimes(view, times);
+            }
+        }
+        if (times.isEmpty() || isLastRound || rowBudget < 0) {
+            transaction.replaceTable(source.name(), name);
+            return true;
+        }
+        // Opening a view writes the buffered rows, which would otherwise delay the commit after the next snapshot.
+        transaction.openView().close();
+        return false;
+    }
+
+    private void copyTimes(ReadView view, List<TimeRange> times) {
+        KeySelection selection = KeySelection.selectTimes(source.schema(), times);
+        if (selection.keys().isEmpty()) {
+            return;
+        }
+        var _ = transaction.deleteTimes(name, times);
+        try (RowCursor cursor = view.scanRows(new ScanRequest(
+                source.name(),
+                source.schema().listColumnIndexes(),
+                selection.keys(),
+                selection.filters(),
+                ScanRequest.RowOrder.UNORDERED,
+                ScanRequest.NO_LIMIT))) {
+            for (RowBatch rows = cursor.readBatch(); rows != null; rows = cursor.readBatch()) {
+                Blocking.checkInterrupted();
+                transaction.append(name, rows.appendColumns(createNulls(rows.getRowCount())));
+                rowBudget -= rows.getRowCount();
+            }
+        }
+        transaction.checkKeys(name);
+    }
+
+    private RowBatch createNulls(int rowCount) {
+        List<ColumnVector> vectors = new ArrayList<>();
+        for (Column column : listAddedColumns()) {
+            ColumnVector vector = new ColumnVector(column.type());
+            for (int row = 0; row < rowCount; row++) {
+                vector.appendNull();
+            }
+            vectors.add(vector);
+        }
+        return new RowBatch(vectors, rowCount);
+    }
+
+    private List<Column> listAddedColumns() {
+        return schema.columns()
+                .subList(source.schema().columns().size(), schema.columns().size());
+    }
+}
