@@ -26,6 +26,22 @@ bound were not compared. The program is not in the repository. Its first version
 
 The standard errors that were once 9% off with canceling roots did not recur.
 
+## The limit of the compensated filter
+
+A noisy ridge continues in the compensated row filter only if one evaluation takes about a second. The limit assumed that every row updates the whole covariance, but only those after a missing reading do.
+With a period of 48, such a row took 96 µs on a loaded machine, and any other 12 µs. From estimator version 3 the estimate counts both, so that period is covered up to about 90,000 rows with 30 missing readings, instead of 14,000.
+
+I fitted each series twice, once scaled by 3, and compared the coefficients:
+
+| Series, with 10 gaps | Order, with `(1,0,0)[48]` | Difference in doubles | Compensated | Processor time of a fit |
+|---|---|---|---|---|
+| A counter, 20,000 rows | `(1,0,1)` | 9e-10 | 9e-10 | From 0.6 to 4 s |
+| A counter, 90,000 rows | `(1,0,1)` | 1.6e-6 | 2e-11 | From 3 to 16 s |
+| The same | `(2,0,1)` | 4e-7 | 6e-11 | From 2 to 28 s |
+| Twice integrated, 150,000 rows | `(1,0,1)` | 9e-5 | 3e-10 | From 3 to 113 s, so the limit stays below it |
+
+On the counter, `(2,0,2)(1,0,1)[48]` took 58 s instead of 9 and still differed by 6e-6. Under both limits, a seasonal coefficient of 0.0025 in `(1,0,1)(0,0,1)[48]` differed by 9e-7. I did not find out why.
+
 ## Local minima
 
 I fitted 480 plain orders up to `(4,1,3)` to 96 of the survey's series, of 4,200 to 12,200 rows, and ran R's `arima(method = "CSS")` on each. R ended at a stationary and invertible model in 429.

@@ -58,3 +58,8 @@ An evaluation's time is linear in the rows from 7,000 on, so the caches are not 
 
 Keeping the code around the optimizer out of the C2 compiler saved 3 of its 10 s in a worker's first 1,000 searches. On one-core machines the first call then took 33.1 s instead of 35.6,
 and the second 20.5 instead of 18.2, so the options were not adopted.
+
+## The remaining losses
+
+I compared the rule with the exact exploration again, on about 150 generated loads of 5,000 rows with 17 orders each. Three fits lost over 3 units: 9, 50 and 183.
+`SpectralRunsTest.fitIsNoWorseThanTheExactExploration` has one of them, and is expected to fail. Always exploring exactly finds it, but would change the bits of complete series, which all versions share.

@@ -46,4 +46,4 @@ On new seeds, 1,000 seasonal fits of 16,500 rows then differed by at most 1.3e-7
 A filter in double-double arithmetic [showed](../../estimator-checks.md) that such a ridge was up to 1.8e-5 from the maximum, for a seasonal order on a twice-integrated series. From estimator version 3, a run that ends on a ridge where the
 cancellation predicts the failure of doubles continues in the compensated row filter, under the limit on its work that a failed run has. That took up to 10 s instead of 0.5 s on 16,500 rows.
 
-**Test.** `MeanAtBoundTest.noisySeasonalRidgeContinuesInCompensatedArithmetic`. `noisyRidgeOfALongSeasonalRegressionDoesNotDependOnRounding` is beyond that limit, and is expected to fail.
+**Test.** `MeanAtBoundTest.noisySeasonalRidgeContinuesInCompensatedArithmetic`. `noisyRidgeOfALongSeasonalRegressionDoesNotDependOnRounding` needs [the wider limit](../../estimator-checks.md#the-limit-of-the-compensated-filter), and `noisyRidgeOfAVeryLongSeasonalSeriesDoesNotDependOnRounding` is beyond it and expected to fail.

@@ -15,7 +15,17 @@ They now count as neither rows nor skips. A model that was fitted on such a morn
 
 **Test.** `ScheduleTest.nightScheduleFollowsElapsedTimeAcrossClockChanges`, in four zones over two years.
 
-**Still open.** A grid of weekdays has the skipped hour too, in the few zones that change their clocks on a weekday. Its model's steps are local slots, so the same fix would move the daily season by an hour.
-The forecast would have to omit those steps instead (`ZonedGridTest.weekdayTimesAscendAcrossAClockChangeOnAFriday`).
+## A reading on the other side of the change
 
-A further tester showed that a reading seconds before the spring change still gets the omitted time's index, so that morning's fit chooses UTC (`ScheduleTest.readingThatIsEarlyAtTheClockChangeKeepsTheZone`).
+A further tester showed that a reading seconds before the spring change got the omitted time's index, so that morning's fit still chose UTC (`lastfix_early_reading_shifts_schedule`). A late reading did the same.
+The inference now moves each row to its grid time before it reads the local clock. That costs one more conversion for each of at most 131,072 rows.
+
+**Test.** `ScheduleTest.readingThatIsEarlyOrLateAtTheClockChangeKeepsTheZone`.
+
+## A grid of weekdays
+
+In the few zones that change their clocks on a weekday, such as Cairo, a forecast gave the hour after the skipped one twice. Such a model's steps are local slots, so counting elapsed time would move the daily season by an hour.
+The forecast instead computes the steps of the skipped times and omits them (`TimeGrid.listExistingOffsets`), and SQL numbers the rest from 1. A forecast from the newest rows does so from cluster version 3, since a coordinator of 0.6.0
+expects consecutive steps. It costs one lookup for each clock change.
+
+**Test.** `WeekendRowsTest.forecastOmitsTheHourThatAClockChangeSkips`, and `ZonedGridTest.weekdayTimesAscendAcrossAClockChangeOnAFriday`.

@@ -6,6 +6,16 @@ import java.time.Duration;
 public interface FitListener {
     FitListener NONE = new FitListener() {};
 
+    /** Returns a listener that passes only the phases on to {@code listener}. */
+    static FitListener forwardPhases(FitListener listener) {
+        return new FitListener() {
+            @Override
+            public void onPhase(FitPhase phase) {
+                listener.onPhase(phase);
+            }
+        };
+    }
+
     /** Called when the fit enters {@code phase}. */
     default void onPhase(FitPhase phase) {}
 

@@ -21,6 +21,13 @@ public record RegressionEstimate(double[] coefficients, double[] standardErrors)
         return estimate;
     }
 
+    /** Returns this estimate without a standard error for the terms at {@code indexes}. */
+    public RegressionEstimate removeStandardErrors(Set<Integer> indexes) {
+        double[] errors = standardErrors.clone();
+        indexes.forEach(index -> errors[index] = Double.NaN);
+        return new RegressionEstimate(coefficients, errors);
+    }
+
     /** Returns the indexes of the terms that were not estimated. Each has the coefficient 0, and no standard error. */
     public IntStream streamOmittedTerms() {
         return IntStream.range(0, coefficients.length)

@@ -55,7 +55,7 @@ final class LikelihoodEstimator {
                 options,
                 listener);
         if (reference instanceof ReferenceSeries) {
-            Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
+            Maximum maximum = search.findMaximum(reference, order, FitListener.forwardPhases(listener));
             listener.onPhase(FitPhase.ITERATING);
             return createModel(reference, order, options, summary, maximum.confirmWith(iteration));
         }

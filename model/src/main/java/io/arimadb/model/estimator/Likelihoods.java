@@ -21,8 +21,11 @@ import java.util.function.Function;
 
 /** Selects the evaluator of an order's likelihood. */
 final class Likelihoods {
-    /** The rows times the square of the state size that the compensated row filter evaluates in about half a second. */
+    /** The updates of covariance elements that the compensated row filter does in about half a second. */
     private static final long MAX_FILTER_WORK = 1 << 25;
+
+    /** An element of the state takes as long as this many of the covariance (journal/estimator-checks.md). */
+    private static final int STATE_ELEMENT_WORK = 6;
 
     private Likelihoods() {}
 
@@ -52,8 +55,7 @@ final class Likelihoods {
             FitOptions options,
             FitListener listener) {
         Precision maxPrecision = getMaxPrecision(series, order, options);
-        long stateSize = ExpandedModel.getStateSize(order);
-        boolean affordsFilter = series.getRowCount() <= MAX_FILTER_WORK / (stateSize * stateSize);
+        boolean affordsFilter = estimateFilterWork(series, order, options.version()) <= MAX_FILTER_WORK;
         return new LikelihoodIteration(
                 factory,
                 transform,
@@ -61,6 +63,21 @@ final class Likelihoods {
                 affordsFilter ? Precision.COMPENSATED : maxPrecision,
                 options.version().isAtLeast(EstimatorVersion.THIRD),
                 listener);
+    }
+
+    /** The filter updates its whole covariance only for about two state sizes after a missing reading, and otherwise at most its MA block. */
+    private static double estimateFilterWork(ChunkedSeries series, Order order, EstimatorVersion version) {
+        double stateSize = ExpandedModel.getStateSize(order);
+        double rowCount = (double) series.getRowCount();
+        double fullWork = rowCount * stateSize * stateSize;
+        if (!version.isAtLeast(EstimatorVersion.THIRD)) {
+            return fullWork;
+        }
+        double fullRowCount = 2 * stateSize * (double) (series.getFilledRowCount() + 1);
+        double maLag = order.getMaLag();
+        return Math.min(
+                fullWork,
+                fullRowCount * stateSize * stateSize + rowCount * (STATE_ELEMENT_WORK * stateSize + maLag * maLag));
     }
 
     /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */

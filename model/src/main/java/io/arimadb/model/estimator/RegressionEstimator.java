@@ -43,8 +43,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,13 +101,21 @@ final class RegressionEstimator {
                     new Estimator(options));
         }
 
+        /** Returns a pilot whose fits keep its coefficients of the regressors at {@code columns}. */
+        Pilot fixColumns(Set<Integer> columns, RegressionSeries series, FitOptions options) {
+            return create(new JointStart(start.level(), start.pilot().fixColumns(columns)), series, true, options);
+        }
+
         double[] getCoefficients() {
             return start.pilot().coefficients();
         }
     }
 
+    private record FixedColumnsKey(ModelSpec differencing, Set<Integer> columns) {}
+
     private final FitOptions options;
     private final Map<ModelSpec, Memo<Pilot>> pilots = new ConcurrentHashMap<>();
+    private final Map<FixedColumnsKey, Memo<Pilot>> fixedPilots = new ConcurrentHashMap<>();
 
     RegressionEstimator(FitOptions options) {
         this.options = options;
@@ -135,11 +145,23 @@ final class RegressionEstimator {
         });
         if (isJoint) {
             double level = pilot.start.level();
-            FittedModel model = pilot.start.restoreLevel(fitJointly(
-                    series.withLevel(level), reference.withLevel(level), order, pilot, listener, isSequential));
+            Function<Pilot, FittedModel> fitter = start -> start.start.restoreLevel(fitJointly(
+                    series.withLevel(level), reference.withLevel(level), order, start, listener, isSequential));
+            FittedModel model = fitter.apply(pilot);
+            Set<Integer> fixedColumns =
+                    options.version().isAtLeast(EstimatorVersion.THIRD) && !options.hasStationaryStart()
+                            ? pilot.start.pilot().findLagRowColumns(reference, model)
+                            : Set.of();
+            if (!fixedColumns.isEmpty()) {
+                model = fitter.apply(fixedPilots
+                        .computeIfAbsent(new FixedColumnsKey(differencing, fixedColumns), _ -> new Memo<>())
+                        .get(() -> pilot.fixColumns(fixedColumns, reference, options)));
+            }
             return addLastErrors(
                     model.withRegression(
-                            model.regression().omitTerms(pilot.start.pilot().omittedColumns()),
+                            model.regression()
+                                    .removeStandardErrors(fixedColumns)
+                                    .omitTerms(pilot.start.pilot().omittedColumns()),
                             model.lastValues(),
                             model.lastResiduals()),
                     series.getErrors(model));
@@ -167,7 +189,7 @@ final class RegressionEstimator {
         ErrorSeries pilotErrors = reference.getErrors(pilot.getCoefficients(), order);
         LikelihoodEstimator.Summary summary = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
         boolean hasReferenceChunks = !isSequential && !(reference.rows() instanceof ReferenceSeries);
-        FitListener searchListener = hasReferenceChunks ? listener : FitListener.NONE;
+        FitListener searchListener = hasReferenceChunks ? listener : FitListener.forwardPhases(listener);
         Optional<CorrectedSearch.End> corrected = !pilot.allowsSummary
                 ? Optional.empty()
                 : pilot.correctedSearch.findMaximum(

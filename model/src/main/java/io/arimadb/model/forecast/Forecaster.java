@@ -6,6 +6,8 @@ import io.arimadb.model.Arguments;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.plan.ScheduleCache;
+import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.Arrays;
@@ -31,32 +33,56 @@ public final class Forecaster {
 
     /** Forecasts from the end of the rows that {@code model} was fitted on, if {@link #computeEndState} gave no state. */
     public static List<ForecastStep> forecast(FittedModel model, int stepCount, double level) {
-        return forecast(model, new ForecastState(model.lastValues(), model.lastResiduals()), stepCount, level);
+        checkArguments(stepCount, level);
+        return forecast(model, null, listConsecutiveSteps(stepCount), level);
     }
 
     public static List<ForecastStep> forecast(FittedModel model, FilteredState state, int stepCount, double level) {
         checkArguments(stepCount, level);
+        return forecast(model, state, listConsecutiveSteps(stepCount), level);
+    }
+
+    /**
+     * Forecasts the ascending {@code steps}.
+     *
+     * @param state null if the last values and residuals of the model start its forecasts
+     */
+    public static List<ForecastStep> forecast(
+            FittedModel model, @Nullable FilteredState state, int[] steps, double level) {
+        if (state == null) {
+            return forecastRecurrence(
+                    model, new ForecastState(model.lastValues(), model.lastResiduals()), steps, level);
+        }
+        int stepCount = steps[steps.length - 1];
         ModelEquation equation = ModelEquation.of(model);
         double[] variances = equation.computeInnovationVariances(stepCount);
         Arrays.setAll(variances, step -> variances[step] + state.getGapVariance(step, getPeriod(model)));
-        return buildSteps(model, state.predictValues(equation, stepCount), variances, level);
+        return buildSteps(model, state.predictValues(equation, stepCount), variances, steps, level);
     }
 
-    /** Forecasts from the end of {@code series}, with the coefficients and residual variance of {@code model}. */
+    /** Forecasts the existing times after {@code series}, with the coefficients and residual variance of {@code model}. */
     public static PooledForecast forecastFromEnd(FittedModel model, TimedSeries series, int stepCount, double level) {
         checkArguments(stepCount, level);
+        SeriesPlan plan = series.getPlan();
+        int[] steps = plan.grid().listExistingOffsets(plan.getOriginKey(), stepCount);
+        // A coordinator of release 0.6.0 expects consecutive steps, and a schedule counts only existing times.
+        if (steps[stepCount - 1] > stepCount
+                && (!plan.version().isAtLeast(EstimatorVersion.THIRD) || ScheduleCache.inferSchedule(series) != null)) {
+            steps = listConsecutiveSteps(stepCount);
+        }
+        int lastStep = steps[stepCount - 1];
         long rowCount = series.getValues().getRowCount();
         if (!needsFilter(model, series, rowCount)) {
             ForecastState state = ForecastState.read(model, series.getValues(), rowCount);
             return new PooledForecast(
-                    forecast(model, state, stepCount, level),
+                    forecastRecurrence(model, state, steps, level),
                     TailResiduals.readWindow(model, series, rowCount, state.lastResiduals())
-                            .estimateVariance(stepCount));
+                            .estimateVariance(lastStep));
         }
         ForecastOrigin origin = ForecastOrigin.read(model, series, rowCount);
         return new PooledForecast(
-                forecast(model, origin.filter().getState(stepCount), stepCount, level),
-                origin.residuals().estimateVariance(stepCount));
+                forecast(model, origin.filter().getState(lastStep), steps, level),
+                origin.residuals().estimateVariance(lastStep));
     }
 
     /** Returns what a fit must store besides {@code model}, which {@code method} fitted on {@code series}. */
@@ -127,19 +153,30 @@ public final class Forecaster {
         return new NormalDistribution().inverseCumulativeProbability(0.5 + level / 2);
     }
 
-    private static List<ForecastStep> forecast(FittedModel model, ForecastState state, int stepCount, double level) {
-        checkArguments(stepCount, level);
+    private static List<ForecastStep> forecastRecurrence(
+            FittedModel model, ForecastState state, int[] steps, double level) {
+        int stepCount = steps[steps.length - 1];
         ModelEquation equation = ModelEquation.of(model);
         return buildSteps(
-                model, state.predictValues(equation, stepCount), equation.computeInnovationVariances(stepCount), level);
+                model,
+                state.predictValues(equation, stepCount),
+                equation.computeInnovationVariances(stepCount),
+                steps,
+                level);
     }
 
-    private static List<ForecastStep> buildSteps(FittedModel model, double[] values, double[] variances, double level) {
+    private static int[] listConsecutiveSteps(int stepCount) {
+        return IntStream.rangeClosed(1, stepCount).toArray();
+    }
+
+    private static List<ForecastStep> buildSteps(
+            FittedModel model, double[] values, double[] variances, int[] steps, double level) {
         double[] errors = Arrays.stream(variances)
                 .map(variance -> Math.sqrt(variance * model.getResidualVariance()))
                 .toArray();
         double quantile = computeQuantile(level);
-        return IntStream.range(0, values.length)
+        return Arrays.stream(steps)
+                .map(step -> step - 1)
                 .mapToObj(i -> new ForecastStep(
                         i + 1,
                         values[i],

@@ -10,6 +10,7 @@ import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +54,21 @@ public final class GridInference {
         if (modelGrid != null) {
             return adaptGrid(modelGrid);
         }
+        TimeGrid grid = inferFromRows();
+        return options.prefersMonthStart() && grid.kind() == Kind.HALF_MONTHS ? preferMonthStart(grid) : grid;
+    }
+
+    /** Returns the half months of the 1st and the 15th if they give each row the same time as {@code grid} does. */
+    private TimeGrid preferMonthStart(TimeGrid grid) {
+        TimeGrid other = new TimeGrid(
+                grid.kind(), grid.step(), grid.phase(), keysPerDay, grid.offsetInMonth() % keysPerDay, grid.zoneId());
+        return Arrays.stream(readSample().getKeys())
+                        .allMatch(key -> other.getKey(other.getIndex(key)) == grid.getKey(grid.getIndex(key)))
+                ? other
+                : grid;
+    }
+
+    private TimeGrid inferFromRows() {
         if (rows.keyCount() < (options.interval() == null ? 2 : 1)) {
             return TimeGrid.createIrregular(1);
         }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiresGrid whether rows without a regular interval are refused, unless they count as consecutive
  * @param version selects the rules that place the rows and their regressors on the grid. All nodes that read a series must apply the same ones
  * @param isModelInterval whether {@code interval} is not declared, but that of a merged series or of its model, which is applied to the rows
+ * @param prefersMonthStart whether half months whose rows are all on the 15th also have the 1st, instead of the last day
  */
 public record GridOptions(
         @Nullable ZoneId zone,
@@ -22,9 +23,21 @@ public record GridOptions(
         @Nullable Long origin,
         boolean requiresGrid,
         EstimatorVersion version,
-        boolean isModelInterval) {
+        boolean isModelInterval,
+        boolean prefersMonthStart) {
     /** Declares and refuses nothing, as the searches of releases up to 0.5.2 did. */
     public static final GridOptions NONE = new GridOptions(null, false, null, null, false);
+
+    public GridOptions(
+            @Nullable ZoneId zone,
+            boolean isZoneDeclared,
+            @Nullable TimeInterval interval,
+            @Nullable Long origin,
+            boolean requiresGrid,
+            EstimatorVersion version,
+            boolean isModelInterval) {
+        this(zone, isZoneDeclared, interval, origin, requiresGrid, version, isModelInterval, false);
+    }
 
     public GridOptions(
             @Nullable ZoneId zone,
@@ -51,10 +64,15 @@ public record GridOptions(
     }
 
     public GridOptions withModelInterval(TimeInterval value) {
-        return new GridOptions(zone, isZoneDeclared, value, origin, requiresGrid, version, true);
+        return new GridOptions(zone, isZoneDeclared, value, origin, requiresGrid, version, true, prefersMonthStart);
     }
 
     public GridOptions withoutRequiredGrid() {
-        return new GridOptions(zone, isZoneDeclared, interval, origin, false, version, isModelInterval);
+        return new GridOptions(
+                zone, isZoneDeclared, interval, origin, false, version, isModelInterval, prefersMonthStart);
+    }
+
+    public GridOptions withMonthStartPreference(boolean value) {
+        return new GridOptions(zone, isZoneDeclared, interval, origin, requiresGrid, version, isModelInterval, value);
     }
 }

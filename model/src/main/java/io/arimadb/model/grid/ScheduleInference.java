@@ -4,9 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
-import java.time.Instant;
 import java.time.ZoneId;
-import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,11 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Schedule} that explains the times that the last rows of a series skip. */
@@ -66,9 +62,15 @@ public final class ScheduleInference {
         if (grid.kind() == Kind.FIXED && dividesDay && GridFitter.countWeekdayWeeks(local, Arrays.stream(keys)) > 1) {
             grids.add(new TimeGrid(Kind.WEEKDAYS, grid.step(), local.phase(), grid.keysPerDay(), 0, local.zoneId()));
         }
+        // A row that is early or late can be on the other side of a clock change than its grid time.
+        long[] gridKeys = local.hasClockChanges()
+                ? Arrays.stream(keys)
+                        .map(key -> grid.getKey(grid.getIndex(key)))
+                        .toArray()
+                : keys;
         return grids.stream()
                 .distinct()
-                .flatMap(candidate -> listCandidates(candidate, keys, runStartKeys).stream())
+                .flatMap(candidate -> listCandidates(candidate, gridKeys, runStartKeys).stream())
                 .min(Comparator.comparingDouble(Candidate::mismatchFraction))
                 .map(Candidate::schedule)
                 .orElse(null);
@@ -111,29 +113,12 @@ public final class ScheduleInference {
         BitSet skipAges = new BitSet(timeCount);
         skipAges.set(0, timeCount);
         skipAges.andNot(rowAges);
-        listNonexistentIndexes(grid, lastIndex - timeCount + 1, lastIndex)
+        grid.listNonexistentIndexes(lastIndex - timeCount + 1, lastIndex)
                 .forEach(index -> skipAges.clear((int) (lastIndex - index)));
         return Arrays.stream(cycleLengths)
                 .mapToObj(length -> createCandidate(grid, length, lastIndex, rowAges, skipAges, timeCount))
                 .flatMap(Optional::stream)
                 .toList();
-    }
-
-    /** Returns the indexes from {@code firstIndex} to {@code lastIndex} whose local times a clock change omits. */
-    private static LongStream listNonexistentIndexes(TimeGrid grid, long firstIndex, long lastIndex) {
-        if (!grid.hasClockChanges()) {
-            return LongStream.empty();
-        }
-        ZoneRules rules = grid.getZone().getRules();
-        Instant end = TimeGrid.toInstant(grid.getKey(lastIndex));
-        return Stream.iterate(
-                        rules.nextTransition(TimeGrid.toInstant(grid.getKey(firstIndex))),
-                        change -> change != null && !change.getInstant().isAfter(end),
-                        change -> rules.nextTransition(change.getInstant()))
-                .mapToLong(change -> TimeUnit.SECONDS.toMicros(change.toEpochSecond()))
-                .flatMap(key -> LongStream.rangeClosed(grid.getIndex(key - 1), grid.getIndex(key)))
-                .filter(index ->
-                        index >= firstIndex && index <= lastIndex && grid.getIndex(grid.getKey(index)) != index);
     }
 
     private static LongStream listCycleLengths(TimeGrid grid, long[] runStartKeys) {

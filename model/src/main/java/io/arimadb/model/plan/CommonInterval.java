@@ -13,9 +13,9 @@ import java.util.Optional;
 /**
  * The interval that a series of a {@link MergedSeries} takes if it has too few readings to determine its own.
  *
- * @param options place such a series on {@code calendar}
+ * @param options place such a series on a grid of {@code interval}
  */
-public record CommonInterval(TimeGrid calendar, RowOptions options) {
+public record CommonInterval(TimeInterval interval, RowOptions options) {
     /**
      * Returns the interval with the most readings among the series that determine theirs, or else among all. Returns nothing if
      * {@code options}, which gave {@code spans}, declare an interval or have estimator version 2.
@@ -26,19 +26,18 @@ public record CommonInterval(TimeGrid calendar, RowOptions options) {
             return Optional.empty();
         }
         boolean areAllShort = spans.stream().allMatch(CommonInterval::isShort);
-        Map<TimeGrid, Long> readingCounts = new LinkedHashMap<>();
+        Map<TimeInterval, Long> readingCounts = new LinkedHashMap<>();
         for (SeriesSpan span : spans) {
             if (span.calendar() instanceof TimeGrid calendar
                     && calendar.kind() != TimeGrid.Kind.NONE
                     && (areAllShort || !isShort(span))) {
-                readingCounts.merge(calendar, span.readingCount(), Long::sum);
+                readingCounts.merge(TimeInterval.of(calendar), span.readingCount(), Long::sum);
             }
         }
         return readingCounts.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
-                .map(calendar -> new CommonInterval(
-                        calendar, options.withGrid(grid.withModelInterval(TimeInterval.of(calendar)))));
+                .map(interval -> new CommonInterval(interval, options.withGrid(grid.withModelInterval(interval))));
     }
 
     /** Returns whether {@code span} has so few spacings that missing or late readings can explain them all. */
@@ -48,6 +47,6 @@ public record CommonInterval(TimeGrid calendar, RowOptions options) {
 
     /** Returns whether the series of {@code span} must be planned again with {@link #options}. */
     public boolean replacesInterval(SeriesSpan span) {
-        return isShort(span) && span.calendar() != null && !calendar.equals(span.calendar());
+        return isShort(span) && span.calendar() != null && !interval.equals(TimeInterval.of(span.calendar()));
     }
 }

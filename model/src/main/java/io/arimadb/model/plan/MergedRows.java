@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * What a fit reports of the series that it has merged. The chunks alone cannot tell it, since their keys are positions.
  *
  * @param interval that of all series; null if they have none, or if their rows count as consecutive and their intervals differ
- * @param calendar that of all series; null if they share none
+ * @param calendar that of the series with the most readings; null unless all have one interval
  * @param gapCount the gaps inside the series
  * @param seriesCount the selected series, with or without readings
  * @param lastKey the time of the last reading of any series

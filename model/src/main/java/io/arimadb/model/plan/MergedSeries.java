@@ -3,6 +3,7 @@ package io.arimadb.model.plan;
 import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.grid.TimeInterval;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesMode;
@@ -10,6 +11,7 @@ import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.series.ChunkBoundaries;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -121,12 +123,7 @@ public final class MergedSeries {
     /** Throws {@code INVALID_SERIES} unless a lag of one position is the same time in every series. */
     public MergedRows describeRows(SeriesColumns columns) {
         String interval = findInterval();
-        List<TimeGrid> calendars = pieces.stream()
-                .flatMap(piece -> Stream.ofNullable(piece.span.calendar()))
-                .distinct()
-                .limit(2)
-                .toList();
-        TimeGrid calendar = calendars.size() == 1 ? calendars.getFirst() : null;
+        TimeGrid calendar = findCalendar();
         return new MergedRows(
                 calendar == null ? interval : columns.formatInterval(calendar),
                 calendar,
@@ -134,6 +131,22 @@ public final class MergedSeries {
                 describeWarnings(),
                 seriesCount,
                 pieces.stream().mapToLong(piece -> piece.span.lastKey()).max().orElse(0));
+    }
+
+    /** Returns that of the series with the most readings, if all have one interval. */
+    private @Nullable TimeGrid findCalendar() {
+        long intervalCount = pieces.stream()
+                .flatMap(piece -> Stream.ofNullable(piece.span.calendar()))
+                .map(TimeInterval::of)
+                .distinct()
+                .limit(2)
+                .count();
+        return pieces.stream()
+                .map(Piece::span)
+                .filter(span -> intervalCount == 1 && span.calendar() != null)
+                .max(Comparator.comparingLong(SeriesSpan::readingCount))
+                .map(SeriesSpan::calendar)
+                .orElse(null);
     }
 
     private @Nullable String findInterval() {

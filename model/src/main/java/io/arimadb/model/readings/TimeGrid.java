@@ -11,6 +11,13 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneRules;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The times at which a series is expected to have readings, numbered by consecutive indexes.
@@ -65,9 +72,15 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return new TimeGrid(Kind.FIXED, 1, 0, keysPerDay, 0, zoneId);
     }
 
-    /** Returns a grid that has only this one's interval, so that it is equal for series of any phase and zone. */
+    /** Returns a grid that has only this one's interval and the days of its half months, so that it is equal for series of any phase and zone. */
     public TimeGrid toCalendar() {
-        return new TimeGrid(kind, step, 0, keysPerDay, 0, "");
+        long dayOffset = kind == Kind.HALF_MONTHS ? offsetInMonth - offsetInMonth % keysPerDay : 0;
+        return new TimeGrid(kind, step, 0, keysPerDay, dayOffset, "");
+    }
+
+    /** Returns whether the grid has the 1st and the 15th of each month. */
+    public boolean hasFirstAndFifteenth() {
+        return kind == Kind.HALF_MONTHS && offsetInMonth < keysPerDay;
     }
 
     /** Returns the index of the grid time that is nearest to {@code key}; of two, the earlier. */
@@ -113,6 +126,46 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
 
     public boolean hasClockChanges() {
         return !zoneId.isEmpty() && !(ZoneId.of(zoneId) instanceof ZoneOffset);
+    }
+
+    /** Returns the indexes from {@code firstIndex} to {@code lastIndex} whose local times a clock change omits, in ascending order. */
+    public LongStream listNonexistentIndexes(long firstIndex, long lastIndex) {
+        if (!hasClockChanges()) {
+            return LongStream.empty();
+        }
+        ZoneRules rules = getZone().getRules();
+        // The key of a nonexistent time follows its clock change, by less than a day.
+        Instant start = toInstant(getKey(firstIndex)).minus(1, ChronoUnit.DAYS);
+        Instant end = toInstant(getKey(lastIndex));
+        return Stream.iterate(
+                        rules.nextTransition(start),
+                        change -> change != null && !change.getInstant().isAfter(end),
+                        change -> rules.nextTransition(change.getInstant()))
+                .mapToLong(change -> TimeUnit.SECONDS.toMicros(change.toEpochSecond()))
+                .flatMap(key -> LongStream.rangeClosed(getIndex(key - 1), getIndex(key)))
+                .filter(index -> index >= firstIndex && index <= lastIndex && getIndex(getKey(index)) != index);
+    }
+
+    /**
+     * Returns how many grid times after the one nearest to {@code key} each of the next {@code count} existing ones is. Only a grid of weekdays has
+     * others, since a fixed interval that a clock change could skip is elapsed time.
+     */
+    public int[] listExistingOffsets(long key, int count) {
+        if (kind != Kind.WEEKDAYS || !hasClockChanges()) {
+            return IntStream.rangeClosed(1, count).toArray();
+        }
+        long origin = getIndex(key);
+        for (int lastOffset = count; ; ) {
+            Set<Long> omitted = listNonexistentIndexes(origin + 1, origin + lastOffset)
+                    .boxed()
+                    .collect(Collectors.toSet());
+            if (lastOffset - omitted.size() == count) {
+                return IntStream.rangeClosed(1, lastOffset)
+                        .filter(offset -> !omitted.contains(origin + offset))
+                        .toArray();
+            }
+            lastOffset = count + omitted.size();
+        }
     }
 
     /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.hipparchus.util.MathArrays;
 
 /**
  * The products of the one-step errors of some regressors and, last, of a response, with their Cholesky factorization. It solves the
@@ -79,6 +80,16 @@ final class GramMatrix {
             }
         }
         return new GramMatrix(kept, rawSquares, columns, MIN_INDEPENDENT_SHARE);
+    }
+
+    /** Returns the products without the rows of {@code part}. A column of which only rounding errors remain becomes 0. */
+    GramMatrix subtractRows(GramMatrix part) {
+        double[][] rest = new double[products.length][];
+        for (int i = 0; i < rest.length; i++) {
+            rest[i] = MathArrays.ebeSubtract(products[i], part.products[i]);
+            rest[i][i] = rest[i][i] > MIN_INDEPENDENT_SHARE * products[i][i] ? rest[i][i] : 0;
+        }
+        return new GramMatrix(rest, rawSquares);
     }
 
     /** Returns this matrix for a caller that corrects the solution by further passes. */

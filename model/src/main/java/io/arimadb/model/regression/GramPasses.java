@@ -81,11 +81,16 @@ record GramPasses(RegressionSeries series, LikelihoodSpec spec, int historyFacto
 
     /** As {@link #computeSequentially}, for any number of rows. */
     GramMatrix filterAllRows(double[] armaCoefficients, double[] coefficients, boolean hasConstant) {
+        return filterFirstRows(series.rows().getRowCount(), armaCoefficients, coefficients, hasConstant);
+    }
+
+    /** As {@link #filterAllRows}, for the first {@code rowCount} rows. */
+    GramMatrix filterFirstRows(long rowCount, double[] armaCoefficients, double[] coefficients, boolean hasConstant) {
         GramTask task = new GramTask(series.design(), spec, armaCoefficients, coefficients, hasConstant, 0);
         long byteCount = task.estimateSize(1, 0).workingBytes() + 3L * RegressionSeries.BLOCK_BYTES;
         return series.rows().callWithMemory("a filter of the regressors", byteCount, () -> {
             GramAccumulator accumulator = new GramAccumulator(task, series.design(), true);
-            series.readBlocks(0, series.rows().getRowCount(), rows -> accumulator.consumeRows(rows, true));
+            series.readBlocks(0, rowCount, rows -> accumulator.consumeRows(rows, true));
             return GramMatrix.fromSums(accumulator.getSums(), task.getColumnCount());
         });
     }

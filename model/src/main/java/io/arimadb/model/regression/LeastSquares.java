@@ -1,11 +1,13 @@
 package io.arimadb.model.regression;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.LikelihoodSpec;
@@ -16,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.hipparchus.util.MathArrays;
 
 /**
@@ -23,7 +27,7 @@ import org.hipparchus.util.MathArrays;
  *
  * @param model from {@link #removeArmaTerms}
  * @param mean has an element if {@code model} has a mean
- * @param omittedColumns the regressors whose coefficients stay 0
+ * @param omittedColumns the regressors whose coefficients no solution changes. They are 0, except after {@link #fixColumns}
  */
 public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean, Set<Integer> omittedColumns) {
     /** In standard errors. A coefficient of a hundredth of its standard error then has six digits. */
@@ -62,9 +66,53 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
         if (!options.omitsDependentRegressors() || columnCount == 0) {
             return Set.of();
         }
-        GramMatrix matrix = createZero(series, model, Set.of()).computeMatrix(series);
-        Set<Integer> columns = new HashSet<>();
-        for (GramMatrix rest = matrix; !rest.hasFullRank(); rest = matrix.omitColumns(Set.copyOf(columns))) {
+        return findDependentColumns(createZero(series, model, Set.of()).computeMatrix(series), columnCount, Set.of());
+    }
+
+    /**
+     * Returns the regressor columns that only the lag rows of {@code joint} determine, and for which this estimate is more precise. A conditional
+     * likelihood sees such a column only through the AR terms, so its coefficient is a residual divided by an AR coefficient, which may be near 0.
+     */
+    public Set<Integer> findLagRowColumns(RegressionSeries series, FittedModel joint) {
+        int arLag = joint.order().getArLag();
+        int columnCount = series.design().getColumnCount();
+        if (arLag == 0 || columnCount == 0) {
+            return Set.of();
+        }
+        GramMatrix matrix = computeFirstMatrix(series);
+        double[] inverseDiagonal = matrix.computeInverseDiagonal();
+        // At any autocorrelation, the variance of a sum of arLag rows is at most arLag times that of independent ones.
+        double maxVariance = arLag * matrix.getSumOfSquares() / (double) joint.rowCount();
+        Set<Integer> impreciseColumns = IntStream.range(0, columnCount)
+                .filter(column -> !omittedColumns.contains(column)
+                        && !(joint.regression().standardErrors()[column]
+                                <= Math.sqrt(maxVariance * inverseDiagonal[column])))
+                .boxed()
+                .collect(Collectors.toSet());
+        if (impreciseColumns.isEmpty()) {
+            return Set.of();
+        }
+        GramMatrix lagRows = new GramPasses(series, new LikelihoodSpec(model.order(), false))
+                .filterFirstRows(
+                        joint.order().getConditioningRowCount(),
+                        new double[mean.length],
+                        new double[coefficients.length],
+                        model.hasMean());
+        return Set.copyOf(Sets.intersection(
+                impreciseColumns, findDependentColumns(matrix.subtractRows(lagRows), columnCount, omittedColumns)));
+    }
+
+    /** Returns this estimate for solutions that keep its coefficients of the regressors at {@code columns}. */
+    public LeastSquares fixColumns(Set<Integer> columns) {
+        return new LeastSquares(model, coefficients, mean, Set.copyOf(Sets.union(omittedColumns, columns)));
+    }
+
+    /** Returns {@code omittedColumns}, and the last of the first {@code columnCount} columns in each dependency among the others. */
+    private static Set<Integer> findDependentColumns(GramMatrix matrix, int columnCount, Set<Integer> omittedColumns) {
+        Set<Integer> columns = new HashSet<>(omittedColumns);
+        for (GramMatrix rest = matrix.omitColumns(omittedColumns);
+                !rest.hasFullRank();
+                rest = matrix.omitColumns(Set.copyOf(columns))) {
             Optional<Integer> last = rest.findDependency().stream()
                     .filter(column -> column < columnCount)
                     .max(Comparator.naturalOrder());

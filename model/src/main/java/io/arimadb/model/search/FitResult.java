@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +64,13 @@ public record FitResult(
                 requestedMode, recentVariance == null ? VarianceMode.POOLED : VarianceMode.RECENT);
     }
 
-    /** Returns steps whose intervals use the pooled variance. */
+    /** Returns a step for each of the next {@code stepCount} existing times, with an interval from the pooled variance. */
     public List<ForecastStep> forecast(int stepCount, double level) {
-        return endState == null
-                ? Forecaster.forecast(getForecastModel(), stepCount, level)
-                : Forecaster.forecast(getForecastModel(), endState, stepCount, level);
+        Forecaster.checkArguments(stepCount, level);
+        // A schedule counts only existing times.
+        int[] steps = rows.schedule() == null
+                ? rows.grid().listExistingOffsets(rows.lastKey(), stepCount)
+                : IntStream.rangeClosed(1, stepCount).toArray();
+        return Forecaster.forecast(getForecastModel(), endState, steps, level);
     }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastKey the time of the last reading. For a merged series whose {@code mergedSeriesCount} is 0, its position
  * @param warning empty if there is none
  * @param mergedSeriesCount the series that a fit with a {@code series_mode} selected; 0 for other fits, and before estimator version 3
+ * @param hasFirstAndFifteenth whether the series with the most readings among those has these two days of each month
  */
 public record FittedRows(
         TimeGrid grid,
@@ -28,7 +29,8 @@ public record FittedRows(
         long readingCount,
         long gapCount,
         String warning,
-        int mergedSeriesCount) {
+        int mergedSeriesCount,
+        boolean hasFirstAndFifteenth) {
 
     public static FittedRows of(SeriesPlan plan, @Nullable Schedule schedule) {
         GridStatistics statistics = plan.statistics();
@@ -44,12 +46,22 @@ public record FittedRows(
                 statistics.readingCount(),
                 statistics.gaps().count(),
                 plan.warning(),
-                range == null ? 0 : range.seriesCount());
+                range == null ? 0 : range.seriesCount(),
+                range != null && range.calendar() != null && range.calendar().hasFirstAndFifteenth());
     }
 
     FittedRows addWarning(String text) {
         String combined = warning.isEmpty() ? text : text + "; " + warning;
         return new FittedRows(
-                grid, schedule, interval, onGap, lastKey, readingCount, gapCount, combined, mergedSeriesCount);
+                grid,
+                schedule,
+                interval,
+                onGap,
+                lastKey,
+                readingCount,
+                gapCount,
+                combined,
+                mergedSeriesCount,
+                hasFirstAndFifteenth);
     }
 }

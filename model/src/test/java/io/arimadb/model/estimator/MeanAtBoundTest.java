@@ -52,11 +52,18 @@ class MeanAtBoundTest {
         assertSameArmaCoefficients(actual, fitReadings(readings, "(1,0,1)(1,0,0)[4]", FitOptions.DEFAULT, 1));
     }
 
-    /** The series is too long for the compensated row filter. */
+    /** The gap is too long for the compensated row filter. */
     @Test
     void seasonalRegressionConvergesInDoubles() {
         double[] regressor = simulateArma(15_000, 100, List.of(0.9), List.of());
-        double[] readings = MathArrays.ebeAdd(simulateTwiceIntegrated(regressor.length, 0), regressor);
+        double[] readings = MathArrays.ebeAdd(
+                removeRuns(
+                        integrateValues(
+                                integrateValues(simulateArma(regressor.length, 2, List.of(0.05), List.of(0.5)))),
+                        1,
+                        150,
+                        2),
+                regressor);
 
         FittedModel model = RegressionCase.of(readings, regressor).fitChunked(DAILY_ORDER, FitOptions.DEFAULT, 1);
 
@@ -67,6 +74,20 @@ class MeanAtBoundTest {
     @ExpectedToFail(
             value = "the series is too long for the compensated row filter",
             withExceptions = AssertionError.class)
+    void noisyRidgeOfAVeryLongSeasonalSeriesDoesNotDependOnRounding() {
+        int rowCount = 150_000;
+        double[] readings = removeRuns(
+                integrateValues(integrateValues(simulateArma(rowCount, rowCount, List.of(0.6), List.of(0.5)))),
+                10,
+                3,
+                rowCount);
+
+        assertSameArmaCoefficients(
+                fitReadings(rescaleValues(readings, 3, 0), DAILY_ORDER, FitOptions.DEFAULT, 1),
+                fitReadings(readings, DAILY_ORDER, FitOptions.DEFAULT, 1));
+    }
+
+    @Test
     void noisyRidgeOfALongSeasonalRegressionDoesNotDependOnRounding() {
         Random random = new Random(new SplittableRandom(1).nextLong());
         double[] readings = new double[20_000];

@@ -183,18 +183,39 @@ class RecentVarianceTest {
                 FittedModel model = fitSequential(values, order);
                 double[] gappedValues = values.clone();
                 Arrays.setAll(gappedValues, row -> row % 100 == 99 ? Double.NaN : values[row]);
-                // Without stuck readings, (1,1,1) has factors of 0.3 where the daily cycle returns to its origin.
-                double healthyFactor = computeMinWidthFactor(model, generateFeeder(1));
-                boolean followsCycle = !order.equals("(1,1,1)");
-                assertThat(healthyFactor).isGreaterThan(followsCycle ? 0.4 : 0.28);
+                // (1,1,1) lacks the daily cycle, so its true errors after a whole day are about a quarter of the pooled
+                // ones.
+                double minFactor = order.equals("(1,1,1)") ? 0.24 : 0.75;
 
                 for (double[] readings : List.of(values, gappedValues)) {
                     assertThat(computeMinWidthFactor(model, readings))
                             .as("%d stuck readings and %d later ones", stuckCount, laterCount)
-                            .isGreaterThan(followsCycle ? 0.4 : 0.75 * healthyFactor);
+                            .isGreaterThan(minFactor);
+                    assertThat(Forecaster.computeEndState(model, toTimedSeries(readings, 1), Method.CSS)
+                                    .recentVariance()
+                                    .getWidthFactor(1, 1.96))
+                            .as("step 1 with %d stuck readings and %d later ones", stuckCount, laterCount)
+                            .isGreaterThan(0.75);
                 }
             }
         }
+    }
+
+    @Test
+    void stuckReadingsGiveTheVarianceOfMissingOnes() {
+        double[] values = simulateAr1(1500, 1);
+        FittedModel model = fitSequential(values, "(1,1,1)");
+        ResidualWindow actual = new ResidualWindow(model, values, 0, true);
+        ResidualWindow expected = new ResidualWindow(model, values, 0, true);
+
+        for (int row = 0; row < values.length; row++) {
+            boolean isStuck = row >= 1050 && row < 1450;
+            actual.addResidual(isStuck ? 7 : values[row], isStuck ? 0.01 : 3 * values[row]);
+            expected.addResidual(isStuck ? Double.NaN : values[row], isStuck ? Double.NaN : 3 * values[row]);
+        }
+
+        assertThat(expected.estimateVariance(48).isPooled()).isFalse();
+        assertThat(actual.estimateVariance(48)).isEqualTo(expected.estimateVariance(48));
     }
 
     @Test

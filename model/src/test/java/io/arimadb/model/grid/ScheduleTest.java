@@ -27,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScheduleTest {
     private static final LocalDate MONDAY = LocalDate.of(2023, 1, 2);
@@ -176,17 +175,20 @@ class ScheduleTest {
                 .isEqualTo(expectedKeys);
     }
 
-    @Test
-    @ExpectedToFail(value = "the early row gets the index of an omitted time", withExceptions = AssertionError.class)
-    void readingThatIsEarlyAtTheClockChangeKeepsTheZone() {
+    /** The reading is due {@code dueSeconds} after the change, and its time is on the other side of it. */
+    @ParameterizedTest
+    @CsvSource({"0, -2, 5", "0, -2, 0", "-60, 61, 5", "-60, 61, 0"})
+    void readingThatIsEarlyOrLateAtTheClockChangeKeepsTheZone(int dueSeconds, int delaySeconds, int laterCount) {
         long step = 30 * 60_000_000L;
+        long shift = dueSeconds * 1_000_000L;
         long changeKey = Instant.parse("2023-03-26T01:00:00Z").getEpochSecond() * 1_000_000;
         long[] keys = Arrays.stream(listKeys("Europe/Berlin", 30, time -> time.getHour() >= 22 || time.getHour() < 6))
                 .distinct()
-                .filter(key -> key <= changeKey + 5 * step)
-                .map(key -> key == changeKey ? key - 2_000_000 : key)
+                .filter(key -> key <= changeKey + laterCount * step)
+                .map(key -> key + shift + (key == changeKey ? delaySeconds * 1_000_000L : 0))
                 .toArray();
-        TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, step, 0, TimeGrid.MICROS_PER_DAY, 0, "");
+        TimeGrid grid =
+                new TimeGrid(TimeGrid.Kind.FIXED, step, Math.floorMod(shift, step), TimeGrid.MICROS_PER_DAY, 0, "");
 
         assertThat(ScheduleInference.chooseSchedule(grid, keys, ZoneId.of("Europe/Berlin"))
                         .grid()

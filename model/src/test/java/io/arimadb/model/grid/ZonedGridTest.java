@@ -31,7 +31,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The grids of a timestamptz whose times follow a local calendar. */
 class ZonedGridTest {
@@ -308,17 +307,20 @@ class ZonedGridTest {
         return MONDAY.plusWeeks(day / 5).plusDays(day % 5).plusMinutes(index % timesPerDay * 1440L / timesPerDay);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a skipped local time has the key of the following hour",
-            withExceptions = AssertionError.class)
-    void weekdayTimesAscendAcrossAClockChangeOnAFriday() {
+    @ParameterizedTest
+    @ValueSource(ints = {10, 30, 45, 60, 90, 120})
+    void weekdayTimesAscendAcrossAClockChangeOnAFriday(int minuteCount) {
         TimeGrid grid = new TimeGrid(
-                TimeGrid.Kind.WEEKDAYS, TimeGrid.MICROS_PER_DAY / 48, 0, TimeGrid.MICROS_PER_DAY, 0, "Africa/Cairo");
+                TimeGrid.Kind.WEEKDAYS, minuteCount * 60_000_000L, 0, TimeGrid.MICROS_PER_DAY, 0, "Africa/Cairo");
         long lastKey = Instant.parse("2024-04-25T20:00:00Z").getEpochSecond() * 1_000_000;
 
-        assertThat(IntStream.rangeClosed(1, 12).mapToObj(step -> grid.getKeyAfter(lastKey, step)))
-                .doesNotHaveDuplicates();
+        for (int count : new int[] {1, 2, 3, 4, 5, 12, 13, 14, 50_000}) {
+            assertThat(Arrays.stream(grid.listExistingOffsets(lastKey, count))
+                            .mapToObj(offset -> grid.getKeyAfter(lastKey, offset)))
+                    .hasSize(count)
+                    .doesNotHaveDuplicates()
+                    .isSorted();
+        }
     }
 
     private static Arguments createCase(

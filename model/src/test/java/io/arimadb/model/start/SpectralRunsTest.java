@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.arimadb.model.FitAssertions;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.ModelSpec;
@@ -11,6 +12,8 @@ import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.optimizer.Quadratic;
@@ -25,10 +28,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpectralRunsTest {
     private static final int ROW_COUNT = 20_001;
     private static final double STEP = 1e-6;
+
+    /** The exact exploration ends at these coefficients, whose log-likelihood is 50 units above the fit's. */
+    @Test
+    @ExpectedToFail(value = "journal/spectral-starts.md", withExceptions = AssertionError.class)
+    void fitIsNoWorseThanTheExactExploration() {
+        double[] values = new double[5000];
+        new SeriesGenerator(new SeriesSpec(
+                        values.length, List.of(0.8), 0, List.of(), 0, 1, 21, false, SeriesSpec.Shape.LOAD))
+                .generateValues(values, values.length);
+        double[] coefficients = {1.718032527, -0.595922625, -0.203015420, -2.369235442, 1.891775154, -0.477697903};
+        double expected = new SequentialObjective(MemorySegment.ofArray(values), Order.parse("(3,2,3)"))
+                .evaluate(coefficients, DerivativeOrder.VALUE)
+                .sse();
+
+        assertThat(FitAssertions.fitSequential(values, "(3,2,3)").sumOfSquares())
+                .isLessThan(1.0001 * expected);
+    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -54,6 +54,7 @@ public final class StoredFits {
                 .setBytesRedistributed(result.bytesRedistributed())
                 .setLastKey(rows.lastKey())
                 .setMergedSeriesCount(rows.mergedSeriesCount())
+                .setHasFirstAndFifteenth(rows.hasFirstAndFifteenth())
                 .setKeyStep(rows.grid().step());
         if (rows.onGap() != null) {
             fit.setGrid(GridMessages.toMessage(rows.grid()))
@@ -129,7 +130,8 @@ public final class StoredFits {
                 hasGrid ? fit.getReadingCount() : fit.getRowCount(),
                 fit.getGapCount(),
                 fit.getWarning(),
-                fit.getMergedSeriesCount());
+                fit.getMergedSeriesCount(),
+                fit.getHasFirstAndFifteenth());
     }
 
     public static RecentVarianceMessage toMessage(RecentVariance variance) {

@@ -213,6 +213,7 @@ final class ForecastFunctions {
         var converter = new TimeConverter(forecast.timeColumnType(), timeZone);
         // A time out of range fails the call before any row is returned.
         long[] keys = forecast.listKeys();
-        return Lists.transform(forecast.steps(), step -> new ForecastRow(step, keys[step.step() - 1], converter));
+        return Lists.transform(
+                forecast.listNumberedSteps(), step -> new ForecastRow(step, keys[step.step() - 1], converter));
     }
 }

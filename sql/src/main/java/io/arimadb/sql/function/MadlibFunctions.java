@@ -131,7 +131,7 @@ final class MadlibFunctions {
                 VarianceMode.POOLED);
         RowType<ForecastStep> columns = MadlibColumns.FORECAST_COLUMNS;
         scope.getTransaction().createTable(outputTable, TableSchema.of(columns.toTableColumns(), "steps_ahead"));
-        scope.getTransaction().append(outputTable, columns.toBatch(forecast.steps()));
+        scope.getTransaction().append(outputTable, columns.toBatch(forecast.listNumberedSteps()));
         return VOID_RESULT;
     }
 

@@ -127,7 +127,7 @@ final class MadlibGroups {
                             .append(
                                     outputTable,
                                     columns.toBatch(Lists.transform(
-                                            forecast.steps(), step -> Map.entry(series.seriesId(), step))));
+                                            forecast.listNumberedSteps(), step -> Map.entry(series.seriesId(), step))));
                 } else {
                     failures.addSeries(series.seriesId(), requireNonNull(series.error()));
                 }

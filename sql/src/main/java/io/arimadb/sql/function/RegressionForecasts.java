@@ -13,6 +13,7 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.storage.ColumnType;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Completes the forecasts of regressions' errors with the future values of their regressors. */
@@ -62,8 +63,9 @@ final class RegressionForecasts {
                                             timeType.formatKey(key),
                                             Arrays.binarySearch(keys, key) + 1));
                 });
-        return errors.withSteps(errors.steps().stream()
-                .map(step -> RegressionForecast.toReading(step, effects[step.step() - 1], spec.transform()))
+        return errors.withSteps(IntStream.range(0, keys.length)
+                .mapToObj(index ->
+                        RegressionForecast.toReading(errors.steps().get(index), effects[index], spec.transform()))
                 .toList());
     }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeriesModeTest extends KeyedTableTestBase {
@@ -267,6 +270,31 @@ class SeriesModeTest extends KeyedTableTestBase {
                     .isEqualTo(queryEstimates("t", mode + ", time_interval => '1 hour'"))
                     .allMatch(row -> row.contains("|null|"));
         }
+    }
+
+    /** A series whose readings are all on the 15th continues as the longest one does. Any other keeps its own days. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0  | 2024-04-01 |
+            -1 | 2024-03-31 |
+            0  | 2024-04-01 | , time_interval => 'half a month'
+            """, quoteCharacter = '"')
+    void halfMonthlySeriesWithOnlyFifteenthsContinuesOnTheDaysOfTheOthers(
+            int dayOffset, String expectedDate, @Nullable String options) throws SQLException {
+        execute("""
+        INSERT INTO t SELECT 'old', timestamp '2022-01-01' + i * interval '1 month' + day * interval '1 day', sin(i * i + day)
+        FROM generate_series(0, 23) i, unnest(ARRAY[%d, 14]) AS u(day)""".formatted(dayOffset));
+        execute("""
+        INSERT INTO t VALUES ('a', '2024-03-15', 1), ('b', '2024-02-15', 0), ('b', '2024-03-15', 1),
+            ('c', '2024-02-29', 0), ('c', '2024-03-15', 1), ('d', '2024-03-01', 0), ('d', '2024-03-15', 1)""");
+        String fitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(0,0,0)'%s%s)"
+                        .formatted(CONCATENATE, Strings.nullToEmpty(options)))
+                .getFirst();
+
+        assertThat(queryRows(
+                        "SELECT time::date FROM arima_forecast_each(fit_id => %s, steps => 1) WHERE series_id <> 'old' ORDER BY series_id"
+                                .formatted(fitId)))
+                .containsExactly(expectedDate, expectedDate, "2024-03-31", "2024-04-01");
     }
 
     @Test

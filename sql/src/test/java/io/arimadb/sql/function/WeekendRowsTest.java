@@ -45,6 +45,34 @@ class WeekendRowsTest extends KeyedTableTestBase {
                 .containsExactly("2024-01-29 00:00:00");
     }
 
+    /** Cairo skips the hour from 00:00 on Friday, 2024-04-26. The value is the local hour, so each forecast shows its position in the season. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", fourier => '7:1'"})
+    void forecastOmitsTheHourThatAClockChangeSkips(String options) throws SQLException {
+        execute("""
+        CREATE TABLE u AS SELECT 'plant' AS meter_id, timestamptz '2024-03-04 00:00+02' + i * interval '1 hour' AS ts, i % 24 + sin(i * i) / 100 AS value
+        FROM generate_series(0, 24 * 52 + 22) i WHERE""" + " " + WEEKDAYS);
+        execute(
+                "DROP TABLE t; CREATE TABLE t (meter_id text, ts timestamptz, value float8, PRIMARY KEY (meter_id, ts))");
+        execute("INSERT INTO t SELECT * FROM u");
+        String arguments = ", time_zone => 'Africa/Cairo'" + options;
+        execute("SELECT * FROM arima_fit_each('t', 'value', '(0,0,0)(0,1,0)[24]', 'models'%s)".formatted(arguments));
+        String fitId = queryRows(
+                        "SELECT fit_id FROM arima_fit('t', 'value', '(0,0,0)(0,1,0)[24]'%s)".formatted(arguments))
+                .getFirst();
+
+        for (String call : List.of(
+                "arima_forecast(%s, 3)".formatted(fitId),
+                "arima_forecast(%s, 3, from_newest_rows => true)".formatted(fitId),
+                "arima_forecast_each('models', 3)",
+                "arima_forecast_each('models', 3, from_newest_rows => true)")) {
+            assertThat(queryRows(
+                            "SELECT step || ' ' || (time AT TIME ZONE 'UTC') || ' ' || round(forecast) FROM " + call))
+                    .as(call)
+                    .containsExactly("1 2024-04-25 21:00:00 23", "2 2024-04-25 22:00:00 1", "3 2024-04-25 23:00:00 2");
+        }
+    }
+
     @Test
     void declaredWeekdaysRefuseASeriesOfWeekends() throws SQLException {
         insertSeries("plant", 168 * 4, "i / 24 % 7 = 5");

@@ -153,7 +153,9 @@ final class SeriesOperation {
         Function<RowOptions, ShortSeries> opener = selection -> new ShortSeries(
                 PlannedReadings.create(
                         readings,
-                        selection,
+                        selection.withGrid(selection
+                                .grid()
+                                .withMonthStartPreference(fit.rows().hasFirstAndFifteenth())),
                         columns,
                         model.getInfersGrid() ? null : fit.rows().grid()),
                 resources,
