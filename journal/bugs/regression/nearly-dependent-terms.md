@@ -22,9 +22,17 @@ I simulated 70 to 160 days with 3 or 4 annual harmonics, 7 orders, both methods 
 | After, 300 daily | 281 | 0 | 0 | 19 |
 | After, 40 half-hourly | 37 | 1 | 0 | 2 |
 
-That one had a coefficient of 0.001 standard errors, which was 2e-8 of one from the oracle's. Differencing a smooth term rounds it by that much, in the oracle too. So it stays open
-(`smallCoefficientOfDifferencedTermsMatchesTheSequentialFit`); the filter would have to difference the terms first, which changes a task's arithmetic.
+That one had a difference. The filter rounded each smooth term relative to its level, and differently for each ARIMA coefficient. `ColumnFilter` now subtracts a recent reading from each column, which a difference
+removes anyway, and renews it every 16 readings. With four annual harmonics on 5,760 half hours and a drift, the largest differences from the sequential fit were:
+
+| Order | Before | After |
+|---|---|---|
+| `(2,1,0)`, two series | 3.4e-6 | 6.9e-9 |
+| `(1,1,0)(0,1,1)[24]`, eight fits, half with gaps | 5.3e-6 | 2.0e-7 |
+| `(1,2,1)`, six series | 2e-5 to 1e-3, and one did not converge | Four within 1e-6, and two at 5e-5 and 6e-5 |
+
+In eight further fits of `(1,2,1)`, three did not converge before and two after, one of them newly. That stays open (`twiceDifferencedTermsMatchTheSequentialFit`).
 
 **Test.** `NearlyDependentTermsTest`, and `ModelFunctionsTest.fitsAnnualFourierTermsToAHundredDays`.
 
-**Cost.** Only for such terms: two or three passes over them at each point, and no summary.
+**Cost.** Only for such terms: two or three passes over them at each point, and no summary. The subtraction applies to every differenced regression. Four such fits of 500 to 400,000 rows took 0.7 to 1.14 times the processor time, on a loaded machine.

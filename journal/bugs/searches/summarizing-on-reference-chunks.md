@@ -3,7 +3,7 @@
 **Found by** a model that fitted long series with gaps on a cluster with `--chunk-rows 65536`, and saw that phase for over 100 s.
 
 **Cause.** With another chunk size than the default, the driver [follows the whole path](../../../docs/estimator.md) on one thread. A likelihood or a regression reported nothing meanwhile, so it kept its first phase.
-On a loaded machine, 4 of 25 searches of one to three million rows stayed there for over 45 s. They were computing, with up to 522 passes.
+On a loaded machine, 4 of 25 searches of one to three million rows stayed there for over 45 s. Run together without a timeout, all four ended, after 85 to 477 s and 132 to 522 passes.
 
 **Fix.** That path reports its phases. It is no faster.
 

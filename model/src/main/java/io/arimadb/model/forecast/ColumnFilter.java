@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnFilter {
     private static final double[] MISSING_ROW = {};
 
+    /** The readings between two moves of the origins. A move updates the whole state. */
+    private static final int ORIGIN_INTERVAL = 16;
+
     /** Has no mean. */
     private final ModelEquation equation;
 
@@ -43,6 +46,11 @@ public final class ColumnFilter {
     private final List<double[]> firstRows = new ArrayList<>();
 
     private @Nullable KalmanFilter gains;
+
+    /** What is subtracted from each column's readings and predictions; null unless {@link #enableOrigins} applies. */
+    private double @Nullable [] origins;
+
+    private long segmentReadingCount;
     private boolean hasStationaryStart;
     private int head;
 
@@ -87,6 +95,22 @@ public final class ColumnFilter {
     public static long estimateBytes(Order order, int columnCount) {
         return KalmanFilter.estimateBytes(order)
                 + 3L * Double.BYTES * ExpandedModel.getStateSize(order) * (columnCount + 2);
+    }
+
+    /**
+     * Filters each column relative to a recent reading, if a difference removes its level. The errors of a smooth column are then rounded relative
+     * to its changes.
+     */
+    public void enableOrigins() {
+        origins = equation.order().getDifferencingLag() > 0 ? new double[means.length] : null;
+    }
+
+    /** Must precede {@link #consumeColumn}, {@link #selectColumns} and {@link #replaceColumns}. */
+    public void disableOrigins() {
+        if (origins != null) {
+            moveOrigins(origins, new double[means.length]);
+            origins = null;
+        }
     }
 
     /** Returns whether the gains stay constant until the next row without a reading. */
@@ -162,6 +186,12 @@ public final class ColumnFilter {
             }
             startSegment();
         }
+        if (origins != null) {
+            if (segmentReadingCount++ % ORIGIN_INTERVAL == 0) {
+                moveOrigins(origins, row);
+            }
+            CovarianceFactor.addScaled(row, -1, origins);
+        }
         KalmanFilter filter = requireNonNull(gains);
         double[] predictions = states[head];
         for (int column = 0; column < errors.length; column++) {
@@ -182,6 +212,20 @@ public final class ColumnFilter {
             row[column] = scale * errors[column];
         }
         return true;
+    }
+
+    /** Replaces {@code current} by {@code next}, and changes the states so that all predictions move with it. */
+    private void moveOrigins(double[] current, double[] next) {
+        double[] changes = MathArrays.ebeSubtract(next, current);
+        double[] coefficients = equation.valuePolynomial().coefficients();
+        double weight = 0;
+        for (int i = 0; i < equation.valuePolynomial().getDegree(); i++) {
+            weight += coefficients[i];
+            if (weight != 0) {
+                CovarianceFactor.addScaled(getState(i), -weight, changes);
+            }
+        }
+        System.arraycopy(next, 0, current, 0, current.length);
     }
 
     private static double[] selectElements(double[] values, int[] indexes) {
@@ -208,6 +252,10 @@ public final class ColumnFilter {
                 .toArray();
         KalmanFilter filter = KalmanFilter.startSegment(equation, zeros, findStationaryRow());
         head = 0;
+        segmentReadingCount = 0;
+        if (origins != null) {
+            Arrays.fill(origins, 0);
+        }
         for (int column = 0; column < means.length; column++) {
             double[] lags = KalmanFilter.interpolateLags(readFirstValues(column), lagCount);
             double[] state = findStationaryRow().isPresent()

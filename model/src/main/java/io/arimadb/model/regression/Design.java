@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param grid its intervals are the unit of the Fourier periods
  * @param zone the clock of the Fourier terms
  * @param level is subtracted from the transformed values
- * @param usesPeriodicity whether sums with Fourier terms are grouped by phase, which changes their bits; from estimator version 3
+ * @param hasThirdVersion whether the sums have the arithmetic of estimator version 3
  */
 public record Design(
         Transform transform,
@@ -26,7 +26,7 @@ public record Design(
         TimeGrid grid,
         ZoneId zone,
         double level,
-        boolean usesPeriodicity) {
+        boolean hasThirdVersion) {
     public static final int TIME_COLUMN = 1;
     public static final int FIRST_STORED_COLUMN = 2;
 
@@ -76,9 +76,14 @@ public record Design(
         return !fourier.seasons().isEmpty();
     }
 
+    /** Returns whether sums with Fourier terms are grouped by phase, which changes their bits. */
+    boolean usesPeriodicity() {
+        return hasThirdVersion && hasFourierTerms();
+    }
+
     /** Returns the number of phases by which sums with Fourier terms are grouped, or 0. */
     int countPhases() {
-        return usesPeriodicity ? fourier.findCycleLength() : 0;
+        return usesPeriodicity() ? fourier.findCycleLength() : 0;
     }
 
     /** Returns the indexes of the columns that are not Fourier terms, among {@code columnCount} that start with the regressors. */
@@ -96,11 +101,11 @@ public record Design(
     }
 
     Design withLevel(double value) {
-        return new Design(transform, storedColumnCount, table, fourier, grid, zone, value, usesPeriodicity);
+        return new Design(transform, storedColumnCount, table, fourier, grid, zone, value, hasThirdVersion);
     }
 
     Design withTable(RegressorTable value) {
-        return new Design(transform, storedColumnCount, value, fourier, grid, zone, level, usesPeriodicity);
+        return new Design(transform, storedColumnCount, value, fourier, grid, zone, level, hasThirdVersion);
     }
 
     /** Returns this design with other rows in its table, if it has one. */
@@ -109,15 +114,15 @@ public record Design(
     }
 
     Design withoutColumns() {
-        return new Design(transform, 0, null, fourier, grid, zone, level, usesPeriodicity);
+        return new Design(transform, 0, null, fourier, grid, zone, level, hasThirdVersion);
     }
 
     Design withoutFourierTerms() {
         return new Design(transform, storedColumnCount, table, FourierTerms.NONE, grid, zone, level, false);
     }
 
-    Design withPeriodicity() {
-        return new Design(transform, storedColumnCount, table, fourier, grid, zone, level, hasFourierTerms());
+    Design withThirdVersion() {
+        return new Design(transform, storedColumnCount, table, fourier, grid, zone, level, true);
     }
 
     /** Returns a bound on the heap that two {@link DesignReader}s take, with the table and the values by phase. */

@@ -55,6 +55,9 @@ final class GramAccumulator {
                         .orElse(Integer.MAX_VALUE)));
         filter = new ColumnFilter(
                 startsSeries ? task.spec() : new LikelihoodSpec(order, false), task.armaCoefficients(), means);
+        if (design.hasThirdVersion()) {
+            filter.enableOrigins();
+        }
         columns = new double[columnCount];
         products = new ColumnProducts(columnCount);
         rawSquares = new double[columnCount];
@@ -114,6 +117,7 @@ final class GramAccumulator {
         nextPhase = phase + 1 < phaseCount ? phase + 1 : 0;
         if (runLength > phaseCount && filter.hasConstantGains() && runLength >= minRunLength.get()) {
             if (steadyGram == null) {
+                filter.disableOrigins();
                 steadyGram = new SteadyGram(design, reader, filter, columns.length, nextPhase);
             }
             steadyGram.startRun(nextPhase);

@@ -108,7 +108,7 @@ public record RegressionErrors(
                                 design.grid(),
                                 design.zone(),
                                 design.level(),
-                                design.usesPeriodicity(),
+                                design.hasThirdVersion(),
                                 gapRule)
                         .toString());
         Arrays.stream(coefficients).forEach(hasher::putDouble);

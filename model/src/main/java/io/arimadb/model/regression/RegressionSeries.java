@@ -59,7 +59,7 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
     /** Returns this series with the arithmetic of {@code version}. */
     public RegressionSeries withVersion(EstimatorVersion version) {
         return version.isAtLeast(EstimatorVersion.THIRD)
-                ? new RegressionSeries(rows, spec, design.withPeriodicity(), columns)
+                ? new RegressionSeries(rows, spec, design.withThirdVersion(), columns)
                 : this;
     }
 

@@ -60,7 +60,7 @@ class FourierPeriodicityTest {
                 .toArray();
 
         double[] expected = sumProducts(design, order, arma, rows);
-        double[] actual = sumProducts(design.withPeriodicity(), order, arma, rows);
+        double[] actual = sumProducts(design.withThirdVersion(), order, arma, rows);
 
         int columnCount = design.countTerms() + 2;
         assertThat(actual).isNotEqualTo(expected);

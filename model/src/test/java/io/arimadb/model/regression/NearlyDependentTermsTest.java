@@ -65,10 +65,21 @@ class NearlyDependentTermsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the filter rounds the undifferenced terms", withExceptions = AssertionError.class)
     void smallCoefficientOfDifferencedTermsMatchesTheSequentialFit() {
+        assertMatchesSequentialFit(
+                TestSeries.integrateValues(TestSeries.simulateArma(5760, 5, List.of(0.8), List.of())), "(2,1,0)");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/regression/nearly-dependent-terms.md", withExceptions = AssertionError.class)
+    void twiceDifferencedTermsMatchTheSequentialFit() {
+        assertMatchesSequentialFit(
+                TestSeries.integrateValues(TestSeries.integrateValues(TestSeries.simulateArma22(5760, 5))), "(1,2,1)");
+    }
+
+    private static void assertMatchesSequentialFit(double[] readings, String order) {
         RegressionCase data = new RegressionCase(
-                TestSeries.integrateValues(TestSeries.simulateArma(5760, 5, List.of(0.8), List.of())),
+                readings,
                 List.of(),
                 new RegressionSpec(
                         Transform.NONE, List.of(), null, FourierTerms.parse("17532:4"), RegressionSpec.Method.JOINT));
@@ -76,8 +87,8 @@ class NearlyDependentTermsTest {
 
         assertRelativelyClose(
                 "coefficients",
-                RegressionCase.listCoefficients(data.fitChunked("(2,1,0)", options, 3)),
-                RegressionCase.listCoefficients(data.fitSequentially("(2,1,0)", options)),
+                RegressionCase.listCoefficients(data.fitChunked(order, options, 3)),
+                RegressionCase.listCoefficients(data.fitSequentially(order, options)),
                 TOLERANCE);
     }
 

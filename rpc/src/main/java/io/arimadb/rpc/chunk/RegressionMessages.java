@@ -168,7 +168,7 @@ public final class RegressionMessages {
                 .setGrid(GridMessages.toMessage(design.grid()))
                 .setZoneId(design.zone().getId())
                 .setLevel(design.level())
-                .setUsesPeriodicity(design.usesPeriodicity());
+                .setHasThirdVersion(design.hasThirdVersion());
         Optional.ofNullable(design.table()).ifPresent(table -> message.setTable(toMessage(table)));
         return message.build();
     }
@@ -182,7 +182,7 @@ public final class RegressionMessages {
                 GridMessages.toGrid(message.getGrid()),
                 ZoneId.of(message.getZoneId()),
                 message.getLevel(),
-                message.getUsesPeriodicity());
+                message.getHasThirdVersion());
     }
 
     private static FourierTerms toFourierTerms(String text) {
