@@ -7,6 +7,7 @@ One machine has neither 100 workers for one coordinator to keep busy, nor zones 
 1. What do the nightly forecast, the UPDATE of a month and the scattered DELETE wait for on 4.4e9 rows of 150,000 meters?
 2. Where do a write and a search spend their time when a zone is cut off, and when it returns?
 3. Does the fixed code run all of `push_limits.py` without an exit or a failed probe, and which goals does it meet?
+4. Does a deeper prefetch of small blocks shorten the nightly forecast, and do the main job and the limits still hold after the changes of scans, merged layouts and leadership?
 
 ## A zone's loss and return
 

@@ -35,8 +35,10 @@ The next run took 72 s. I had taken an unordered scan to follow the order of wri
 the scan resumed with pages of a sixteenth of their size, and most thread dumps were waiting for it. The blocks are now really shuffled, and the window leaves a fifth of the optional memory free.
 
 The last run took **43 s, so the goal is missed.** It had twelve orders for each meter, where the two before had one. Of 16 thread dumps of the session, five were in the first scan of the models (13 s, nearly all waiting for a page),
-three waited for the second scan, three for a task's result, and five computed: holders, tasks, times and rows. So the two scans of the small blocks and the one thread still stand in the way. Finding the source table
-without the first scan is the next step.
+three waited for the second scan, three for a task's result, and five computed: holders, tasks, times and rows. So the two scans of the small blocks and the one thread still stand in the way. 
+
+In those dumps only one or two fetches were in flight: the other 62 had finished, and waited behind one slow call. The window of a scan is therefore measured in pages instead of blocks, and holds up to 512 small ones
+(`TableReaderTest.slowCallDoesNotStopThePrefetchOfManySmallBlocks`). Dropping the first scan was rejected. It would pin tables of regressors in the middle of a cursor, where the transaction may have changed them.
 
 ## Measurements
 

@@ -81,6 +81,11 @@ final class BlockScan {
         return Math.max(Long.BYTES * (scan.columnIndexes().size() + 1L), block.byteCount() / block.rowCount());
     }
 
+    /** Returns {@link #computeMaxPageBytes} of this scan. */
+    long getMaxPageBytes() {
+        return maxPageBytes;
+    }
+
     BlockEntry getBlock() {
         return block;
     }

@@ -20,7 +20,7 @@ public record ScanRequest(
         List<ColumnFilter> filters,
         RowOrder order,
         long limit) {
-    /** A scan fetches the first pages of at most this many blocks before it reaches them. */
+    /** A scan fetches this many full first pages before it reaches their blocks. */
     public static final int MAX_PREFETCHED_BLOCK_COUNT = BlockQueue.MAX_PREFETCH_COUNT;
 
     public static final long NO_LIMIT = Long.MAX_VALUE;

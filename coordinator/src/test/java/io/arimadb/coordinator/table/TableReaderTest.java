@@ -3,6 +3,7 @@ package io.arimadb.coordinator.table;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.RpcChannels;
@@ -24,12 +25,15 @@ import io.grpc.ForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -115,6 +119,47 @@ class TableReaderTest {
 
             assertThat(nextKey).isEqualTo((long) blockCount * rowsPerBlock);
             assertThat(laterPageCount).hasValueLessThan(10);
+        }
+    }
+
+    /** One call is answered only after those of all later blocks have been sent. */
+    @Test
+    void slowCallDoesNotStopThePrefetchOfManySmallBlocks(@TempDir Path directory) throws IOException {
+        int blockCount = 160;
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+                RpcChannels channels = new RpcChannels(null)) {
+            String tableName = TestTables.createTable(
+                    cluster,
+                    LongStream.range(0, blockCount)
+                            .mapToObj(key -> TestTables.createRows(LongStream.of(key), 1))
+                            .toArray(RowBatch[]::new));
+            CountDownLatch unsentCalls = new CountDownLatch(blockCount);
+            AtomicInteger timeoutCount = new AtomicInteger();
+            AtomicReference<Object> slowBlock = new AtomicReference<>();
+            TableReader reader = openReader(cluster, channels, tableName, createCounter(timeoutCount, page -> {
+                unsentCalls.countDown();
+                return page.getBlock().equals(slowBlock.get())
+                        && !Uninterruptibles.awaitUninterruptibly(unsentCalls, Duration.ofSeconds(30));
+            }));
+            slowBlock.set(reader.listBlocks().get(85).toVisibleBlock());
+            UnorderedScan scan = new UnorderedScan(
+                    reader,
+                    new ScanRequest(
+                            tableName, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT),
+                    new BlockScan.Permits(new Semaphore(8), new Semaphore(1)));
+
+            scan.resume(1);
+            for (long key = 0; key < blockCount; key++) {
+                assertThat(requireNonNull(scan.readBatch()).getColumn(0).getLongs())
+                        .startsWith(key);
+                if (key == 100) {
+                    scan.suspend();
+                    scan.resume(16);
+                }
+            }
+
+            assertThat(scan.readBatch()).isNull();
+            assertThat(timeoutCount).hasValue(0);
         }
     }
 
