@@ -30,4 +30,5 @@ One run each on four cores of a heavily loaded machine, with heaps of 256 MiB. T
 | Before | 213 s | 57 s, and much of 51 s of garbage collection | | 370 s, under a higher load |
 | After | 79 s | 5 s | 87 s | 88 s |
 
-The workers still read the blocks of the earlier UPDATEs: exact tombstones hide all their rows, but enclose none of them. Joining the tombstones would bring back the conflicts with later readings.
+The workers still read the blocks of the earlier UPDATEs: exact tombstones hide all their rows, but enclose none of them. Joining the tombstones would bring back the conflicts with later readings
+(`RowEditorTest.laterStatementsReadNoBlockWhoseRowsTheirTransactionHasDeleted` is expected to fail).

@@ -93,6 +93,24 @@ class RowEditorTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the tombstones of single series hide all rows of a block, but none encloses it",
+            withExceptions = AssertionError.class)
+    void laterStatementsReadNoBlockWhoseRowsTheirTransactionHasDeleted() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            createTableOfWholeSeries(cluster, 100, 100, new long[] {0});
+
+            try (Transaction transaction = cluster.begin()) {
+                deleteEachTime(transaction, 1, 100);
+
+                try (ReadView view = transaction.openView()) {
+                    assertThat(view.getCatalogState().getTable("t").getBlocks()).isEmpty();
+                }
+            }
+        }
+    }
+
     /** The deletions from the other table leave room in the record for one deletion from 2,000 series. */
     @Test
     void tombstonesOfSmallStatementsMayExceedOneRecord() throws IOException {
