@@ -10,8 +10,9 @@
 
 **Rejected on paper.** With a queue for each user, two such queries would also take the thread that is kept for searches.
 
-**Test.** `SessionControlTest.slowRowsOfOneUserDoNotBlockTheFragmentsOfAnother`.
+**Test.** `FragmentFairnessTest`.
 
 **Cost.** Each running task has a platform thread, and each step two more thread switches. On 3 million rows, a filter took 0.12 s against 0.14 s, 100,000 groups 0.27 s against 0.26 s, and a LIKE 0.69 s against 0.60 s (medians of alternating runs on an overloaded machine).
 A regular expression took a fifth longer with a check of the turn at each character, so it makes one every 1,024.
-A slow task still keeps its memory, for which another statement can wait.
+
+**Open.** A slow task keeps its memory. With 32 cores and a heap of 4 GiB, 27 tasks of that LIKE took all that statements may use, and further tasks waited.

@@ -61,7 +61,11 @@ CREATE MACRO list_type_names() AS TABLE
         (2278, 'void'), (2279, 'trigger'), (2281, 'internal'), (3220, 'pg_lsn'), (3614, 'tsvector'), (3615, 'tsquery'), (3802, 'jsonb'),
         (3838, 'event_trigger'), (3904, 'int4range'), (3906, 'numrange'), (3908, 'tsrange'), (3910, 'tstzrange'), (3912, 'daterange'),
         (3926, 'int8range'), (4072, 'jsonpath'), (4089, 'regnamespace'), (4096, 'regrole')) AS other_types(type_id, type_name);
-CREATE MACRO find_type_name(requested) AS (SELECT min(sql_name) FROM list_type_names() WHERE type_id = requested);
+-- A correlated subquery would reorder the outer rows, and psql's \gdesc relies on the order of a VALUES list.
+CREATE MACRO find_type_name(requested) AS map_extract_value(
+    (SELECT map(list(type_id::BIGINT), list(sql_name))
+        FROM (SELECT type_id, min(sql_name) AS sql_name FROM list_type_names() GROUP BY type_id)),
+    requested::BIGINT);
 CREATE MACRO postgres_format_type(requested, modifier) AS
     coalesce(find_type_name(requested), CASE WHEN requested = 0 THEN '-' WHEN requested <> 0 THEN '???' END);
 CREATE MACRO postgres_to_regtype(requested) AS

@@ -31,6 +31,31 @@ class CatalogOrderTest extends SqlTestBase {
         assertThat(queryRows(query + " ORDER BY attnum DESC")).containsExactlyElementsOf(expectedNames.reversed());
     }
 
+    /** The form of the query of psql's {@code \gdesc}. */
+    @Test
+    void formatTypeKeepsTheOrderOfAValuesList() throws SQLException {
+        List<Integer> typeIds = List.of(25, 1184, 701, 701, 23, 16, 25, 0, 20, 1, 701, 1082);
+        String values = IntStream.range(0, typeIds.size())
+                .mapToObj(index -> "('c%d', '%d'::pg_catalog.oid, -1)".formatted(index, typeIds.get(index)))
+                .collect(joining(", "));
+
+        assertThat(queryRows("SELECT name, pg_catalog.format_type(tp, tpm) FROM (VALUES %s) s(name, tp, tpm)"
+                        .formatted(values)))
+                .containsExactly(
+                        "c0|text",
+                        "c1|timestamp with time zone",
+                        "c2|double precision",
+                        "c3|double precision",
+                        "c4|integer",
+                        "c5|boolean",
+                        "c6|text",
+                        "c7|-",
+                        "c8|bigint",
+                        "c9|???",
+                        "c10|double precision",
+                        "c11|date");
+    }
+
     @Test
     void defaultOrderDoesNotInvalidateOtherQueries() throws SQLException {
         execute("CREATE TABLE t (ts int, a int, b int)");

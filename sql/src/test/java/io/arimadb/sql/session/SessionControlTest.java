@@ -9,7 +9,6 @@ import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,40 +54,6 @@ class SessionControlTest extends SqlTestBase {
         failure.join();
         assertThat(queryRows(analyst, "SELECT pg_cancel_backend(0), pg_cancel_backend(NULL)"))
                 .containsExactly("f|null");
-    }
-
-    /** Each block is a task. Uncommitted blocks are not compacted, so the slow statement has a task for each compute thread. */
-    @Test
-    void slowRowsOfOneUserDoNotBlockTheFragmentsOfAnother() throws SQLException {
-        int threadCount = Runtime.getRuntime().availableProcessors();
-        execute("CREATE TABLE u AS SELECT i AS ts FROM generate_series(1, 100) i");
-        execute("SET min_fragment_rows = 0; SET statement_timeout = '1min'");
-        execute(analyst, "CREATE TABLE t (ts int)");
-        execute(analyst, "SET min_fragment_rows = 0; BEGIN");
-        for (int index = 0; index < threadCount; index++) {
-            execute(analyst, "INSERT INTO t SELECT ts + %d FROM u".formatted(100 * index));
-        }
-        String slowQuery =
-                "SELECT count(*) FROM t WHERE repeat('a', 100000) || ts LIKE '%' || repeat('a', 50000) || 'b'";
-        CompletableFuture<?> failure = CompletableFuture.runAsync(
-                () -> assertSqlError("57014", () -> execute(analyst, slowQuery)), Thread::startVirtualThread);
-        try {
-            await().atMost(TIMEOUT).until(() -> countThreadsInLike() >= threadCount);
-
-            assertThat(queryRows("SELECT count(*) FROM u WHERE ts % 2 = 0")).containsExactly("50");
-            assertThat(failure).isNotDone();
-        } finally {
-            execute("SELECT pg_cancel_backend(" + analystId + ")");
-        }
-        failure.join();
-        await().atMost(TIMEOUT).until(() -> countThreadsInLike() == 0);
-    }
-
-    private static long countThreadsInLike() {
-        return Thread.getAllStackTraces().values().stream()
-                .filter(frames -> Arrays.stream(frames)
-                        .anyMatch(frame -> frame.getClassName().endsWith(".LikePatterns")))
-                .count();
     }
 
     @Test
