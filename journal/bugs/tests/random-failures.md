@@ -20,12 +20,25 @@ The black-box run (seed 1, to 0f198f0d) was shortened to 20,000 long rows, the u
 
 The product's cost is one lookup of a system property in each check for stragglers, which was not timed.
 
-## Open
+## Review of the longer election timeouts
 
-| Test | State |
-|---|---|
-| `DriverFaults` continues with no call held, and may choose a coordinator that drives nothing | Unchanged |
-| `MixedReleasesTest` accepts a fit of the workload that fails in its repetition too | Unchanged |
+A model that did not write those changes planted a fault for each test, and ran it once.
+
+| Test | Planted fault | Result |
+|---|---|---|
+| `CatchUpTest`, a link that slows down | A part's acknowledgement is no sign of life | Fails with a later term |
+| `CatchUpTest`, the size of requests | An append has all entries | Fails with 19 records in one poll, where 3 are allowed |
+| `DiskStallTest`, a stalled follower | The leader yields to a stalled peer | Fails with a later term |
+| The same | No pre-vote | Passes, as does the test of 0.6.0 |
+
+The faults scale with the timeouts, but the heartbeat interval that sizes a burst does not. So the two tests with longer timeouts miss a fixed pause of the leader between 1 and 1.8 s, which the earlier ones noticed.
+
+## Later
+
+| Cause | Fix | Check |
+|---|---|---|
+| `DriverFaults` could choose a follower that drove nothing | It chooses among the leader and the coordinators that have started a search in that round. It still continues after 5 s without a held call, since a leader that is the only driver commits without one | One run of `DriverFaultRunTest` |
+| `MixedReleasesTest` accepted a fit that failed in its repetition too, which hid any failure that does not depend on the upgrade | With an explicit gap policy, a fit of any version may fail only where the sequential fit does | `HistoryCheckerTest.detectsFitThatFailsWhereSequentialFitSucceeds`, and one run of `MixedReleasesTest` |
 
 `BlockReplicationTest.stalledDiskAcceptsALimitedNumberOfAbandonedCalls` failed once in a full run under load: JUnit could not delete its directory, most likely because an abandoned write was still queued.
 The test now renames that directory at its end, so a late write finds none. Tests also repeat a request for metrics until it is answered (`ProcessNode.waitForMetric`).

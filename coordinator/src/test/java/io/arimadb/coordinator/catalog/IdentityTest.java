@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.storage.BlockId;
+import io.arimadb.rpc.NodeAddress;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -150,6 +152,30 @@ class IdentityTest {
         assertThatThrownBy(() -> catalog.execute(
                         UndoCommands.restoreTable(ADMINISTRATOR, "load", Optional.of(beforeSwap), "restored")))
                 .isInstanceOf(ArimadbException.class);
+    }
+
+    @ExpectedToFail(value = "cluster version 2 does not record whether the worker was live", withExceptions = AssertionError.class)
+    @Test
+    void liveWorkerThatIsDecommissionedAtTheSecondVersionDoesNotCountAsLost() {
+        for (int port = 1; port <= 2; port++) {
+            catalog.execute(CatalogCommands.registerWorker(new NodeAddress("worker", port), "", "disk" + port));
+        }
+
+        catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 1));
+
+        assertThat(catalog.read().findWorker(1).orElseThrow().wasDecommissionedLive()).isTrue();
+    }
+
+    @ExpectedToFail(value = "cluster version 2 does not record which tables have compacted a shared block", withExceptions = AssertionError.class)
+    @Test
+    void blockThatWasSharedAtTheSecondVersionIsNotNeededOnceItsTablesAreDropped() {
+        BlockId blockId = catalog.read().getTable("load").blocksById().firstKey();
+        fixture.dropTable("load");
+        catalog.execute(UndoCommands.restoreTable(ADMINISTRATOR, "load", Optional.empty(), "restored"));
+
+        fixture.dropTable("restored");
+
+        assertThat(catalog.read().isNeededForRecovery(blockId)).isFalse();
     }
 
     private void raiseVersion() {

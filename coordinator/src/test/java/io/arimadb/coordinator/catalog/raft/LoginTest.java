@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.arimadb.coordinator.catalog.User.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,6 +126,19 @@ class LoginTest extends RaftCatalogTestBase {
 
         assertThat(tracker.isQuorumLost()).isEqualTo(isExpectedToRefuse);
         assertThat(tracker.isLeaderLinkLost()).isEqualTo(isExpectedToRefuse);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a status of release 0.6.0 names no leader, as during an election", withExceptions = AssertionError.class)
+    void followerBesideAPeerOfThePreviousReleaseNoticesALostLinkToTheLeader() {
+        AtomicLong clock = new AtomicLong();
+        QuorumTracker tracker = new QuorumTracker(3, clock::get);
+        for (int round = 0; round < 2; round++) {
+            tracker.recordRound(VOTER, List.of(VOTER));
+            clock.addAndGet(Admission.SURVEY_TIMEOUT.toNanos() + 1);
+        }
+
+        assertThat(tracker.isLeaderLinkLost()).isTrue();
     }
 
     @Test
