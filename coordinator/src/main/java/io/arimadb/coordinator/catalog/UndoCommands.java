@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.UndoCommand;
 import java.time.Duration;
@@ -28,6 +31,27 @@ public final class UndoCommands {
         asOf.ifPresent(
                 time -> restore.setAsOfMicros(TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time))));
         return buildCommand(startCommand(actor).setRestoreTable(restore));
+    }
+
+    /**
+     * Throws if the {@code as_of} of a {@link #restoreTable} command is the {@code removed_at} of one point, and would select another. Before cluster
+     * version 3, the log must apply that choice as release 0.6.0 does.
+     */
+    public static void checkSelectedPoint(CatalogState state, CatalogCommand command) {
+        UndoCommand.RestoreTable restore = command.getUndo().getRestoreTable();
+        if (!state.getClusterVersion().isAtLeast(ClusterVersion.THIRD)
+                && state.getUndo()
+                        .streamPoints()
+                        .anyMatch(point -> point.table().name().equals(restore.getTableName())
+                                && point.removedMicros() == restore.getAsOfMicros())
+                && UndoExecutor.findPoint(state, command.getUndo())
+                        .filter(point -> point.removedMicros() != restore.getAsOfMicros())
+                        .isPresent()) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "as_of would select another table that was renamed to \"%s\"; this restore point needs cluster version 3, so call arimadb_raise_cluster_version first"
+                            .formatted(restore.getTableName()));
+        }
     }
 
     /** The result is the number of discarded restore points. */

@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog;
 
-import io.arimadb.storage.BlockId;
-import io.arimadb.rpc.NodeAddress;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -154,7 +155,9 @@ class IdentityTest {
                 .isInstanceOf(ArimadbException.class);
     }
 
-    @ExpectedToFail(value = "cluster version 2 does not record whether the worker was live", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "cluster version 2 does not record whether the worker was live",
+            withExceptions = AssertionError.class)
     @Test
     void liveWorkerThatIsDecommissionedAtTheSecondVersionDoesNotCountAsLost() {
         for (int port = 1; port <= 2; port++) {
@@ -163,10 +166,13 @@ class IdentityTest {
 
         catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 1));
 
-        assertThat(catalog.read().findWorker(1).orElseThrow().wasDecommissionedLive()).isTrue();
+        assertThat(catalog.read().findWorker(1).orElseThrow().wasDecommissionedLive())
+                .isTrue();
     }
 
-    @ExpectedToFail(value = "cluster version 2 does not record which tables have compacted a shared block", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "cluster version 2 does not record which tables have compacted a shared block",
+            withExceptions = AssertionError.class)
     @Test
     void blockThatWasSharedAtTheSecondVersionIsNotNeededOnceItsTablesAreDropped() {
         BlockId blockId = catalog.read().getTable("load").blocksById().firstKey();
@@ -176,6 +182,28 @@ class IdentityTest {
         fixture.dropTable("restored");
 
         assertThat(catalog.read().isNeededForRecovery(blockId)).isFalse();
+    }
+
+    @Test
+    void removedAtThatWouldSelectAnotherTableIsRefusedUntilTheRaise() {
+        fixture.commitStatements(
+                ADMINISTRATOR, TableStatements.renameTable(catalog.read().getTable("load"), "staged"));
+        fixture.createTable(ADMINISTRATOR, "load");
+        fixture.appendRows("load", 1, 20);
+        fixture.dropTable("load");
+        long removedMicros = Iterables.getLast(catalog.getRecords()).getTimeMicros();
+        CatalogCommand restore = UndoCommands.restoreTable(
+                ADMINISTRATOR, "load", Optional.of(Instant.EPOCH.plus(removedMicros, ChronoUnit.MICROS)), "restored");
+        UndoCommands.checkSelectedPoint(catalog.read(), restore);
+        fixture.commitStatements(
+                ADMINISTRATOR, TableStatements.renameTable(catalog.read().getTable("staged"), "load"));
+        fixture.dropTable("load");
+
+        assertThatThrownBy(() -> UndoCommands.checkSelectedPoint(catalog.read(), restore))
+                .hasMessageContaining("cluster version 3");
+        raiseVersion();
+        UndoCommands.checkSelectedPoint(catalog.read(), restore);
+        assertThat(catalog.execute(restore)).isEqualTo(removedMicros);
     }
 
     private void raiseVersion() {

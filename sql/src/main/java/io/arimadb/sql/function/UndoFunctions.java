@@ -9,6 +9,7 @@ import io.arimadb.coordinator.catalog.UndoCommands;
 import io.arimadb.expression.type.DateTimes;
 import io.arimadb.expression.type.PgInterval;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.RowType;
@@ -55,10 +56,11 @@ final class UndoFunctions {
         String tableName = getCommittedName(RESTORE_TABLE, call);
         String outputTable = CreatedTable.checkName(
                 call.findArgument("output_table", String.class).orElse(tableName));
-        long removedMicros = call.executeCommand(
-                UndoCommands.restoreTable(
-                        call.getActor(), tableName, call.findArgument("as_of", Instant.class), outputTable),
-                "table \"%s\" was restored".formatted(outputTable));
+        CatalogCommand command = UndoCommands.restoreTable(
+                call.getActor(), tableName, call.findArgument("as_of", Instant.class), outputTable);
+        UndoCommands.checkSelectedPoint(
+                call.scope().getCoordinator().getCatalog().readUnconfirmed(), command);
+        long removedMicros = call.executeCommand(command, "table \"%s\" was restored".formatted(outputTable));
         return List.of(new RestoredTable(outputTable, DateTimes.toInstant(removedMicros)));
     }
 

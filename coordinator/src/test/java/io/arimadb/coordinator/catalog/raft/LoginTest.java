@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.arimadb.coordinator.catalog.User.FIRST_ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A login waits for an election, but not for a quorum that is lost. */
 @Tag("process")
@@ -129,7 +129,9 @@ class LoginTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "a status of release 0.6.0 names no leader, as during an election", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a status of release 0.6.0 names no leader, as during an election",
+            withExceptions = AssertionError.class)
     void followerBesideAPeerOfThePreviousReleaseNoticesALostLinkToTheLeader() {
         AtomicLong clock = new AtomicLong();
         QuorumTracker tracker = new QuorumTracker(3, clock::get);
