@@ -10,3 +10,12 @@ Another default was rejected: the same call with `WHERE error IS NULL` must keep
 **Cost.** A copy of the earlier job still fails until it is edited.
 
 Test: `FitEachTest.nightlyJobOfTheManualKeepsTheForecastsBesideAFailedSeries`, which reads the statement from the manual.
+
+## Other series that failed all forecasts
+
+The same tester found two more. Both now give an error row, and the other series go on.
+
+| Series | Cause | Test |
+|---|---|---|
+| Its rows in a keyed `future_table` have a refused grid | Only a missing value was caught. The refusal of a table that all series share still fails the call | `RegressionEachTest.refusedTimesOfAFutureTableFailOnlyTheirSeries` |
+| Its forecast ends after the year 9999, or beyond an `integer` | The times were converted only with the rows. The last one is now checked first, which costs one more conversion for each series | `SeriesStreamTest.forecastBeyondTheLastTimeFailsOnlyItsSeries` |

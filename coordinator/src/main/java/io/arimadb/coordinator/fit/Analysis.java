@@ -135,11 +135,11 @@ final class Analysis {
             case KIND_NOT_SET ->
                 throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "the leader does not know this analysis");
         };
-        // A list of gaps needs no summary of them, only the reason why there can be none.
-        boolean needsWarning =
-                !request.hasMaxDefectCount() || series.getPlan().grid().kind() == TimeGrid.Kind.NONE;
         return response.toBuilder()
-                .setWarning(needsWarning ? series.getPlan().warning() : "")
+                .setWarning(
+                        request.hasMaxDefectCount()
+                                ? series.getPlan().getGapListWarning()
+                                : series.getPlan().warning())
                 .build();
     }
 

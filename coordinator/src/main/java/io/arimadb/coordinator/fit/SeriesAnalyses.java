@@ -141,6 +141,9 @@ public final class SeriesAnalyses {
     /** The estimates of a series, and the model that has made them with the options of {@code request}. */
     public record ModelEstimates(Estimates estimates, SearchRequest request, Supplier<FittedModel> model) {}
 
+    /** @param warning why the series can have no gaps, or empty */
+    public record GapList(SeriesDefects defects, String warning) {}
+
     /**
      * The size of a series' result.
      *
@@ -291,7 +294,7 @@ public final class SeriesAnalyses {
     }
 
     /** Returns the first {@code maxCount} gaps of each selected series that has rows, in the order of their ids. */
-    public Stream<Result<SeriesDefects>> listDefects(SearchRequest request, TableSnapshot table, int maxCount) {
+    public Stream<Result<GapList>> listDefects(SearchRequest request, TableSnapshot table, int maxCount) {
         // This checks the value column.
         var _ = SearchDefinitions.createDefinition(request.withSelection(SeriesSelection.NONE), table);
         SearchRequest pinned = fits.pinEstimatorVersion(request);
@@ -318,8 +321,10 @@ public final class SeriesAnalyses {
                                 .setOrdinal(findOrdinal(table, model))
                                 .build(),
                         Optional.empty()),
-                (_, result) -> AnalysisResults.toDefects(
-                        result.getAnalysis().getResult().getDefects()));
+                (_, result) -> new GapList(
+                        AnalysisResults.toDefects(
+                                result.getAnalysis().getResult().getDefects()),
+                        result.getAnalysis().getWarning()));
     }
 
     private SeriesBatchRequest.Builder createTemplate(Source source) {

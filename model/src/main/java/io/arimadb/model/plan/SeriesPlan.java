@@ -108,6 +108,11 @@ public record SeriesPlan(
                 null);
     }
 
+    /** A list of gaps needs no summary of them, only the reason why there can be none. Returns an empty text otherwise. */
+    public String getGapListWarning() {
+        return grid.kind() == TimeGrid.Kind.NONE ? warning : "";
+    }
+
     /** Returns the time after which a forecast starts. Rows that count as consecutive can end on a weekend, which precedes Monday's times. */
     public long getOriginKey() {
         long key = statistics.last().key();

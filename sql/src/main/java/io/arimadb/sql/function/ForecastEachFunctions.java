@@ -10,6 +10,7 @@ import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
 import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
@@ -127,13 +128,29 @@ final class ForecastEachFunctions {
         return new SqlFunction.Rows<>(
                 models.estimateSeriesCount() * stepCount,
                 () -> SeriesModels.flattenLazily(
-                        models.analyzeModels(rows -> hasMergedFit(call)
-                                ? analysis.apply(rows)
-                                : addRegressions(call, models, analysis.apply(rows))),
+                        models.analyzeModels(rows -> {
+                            Stream<SeriesAnalyses.Result<Forecast>> results =
+                                    analysis.apply(rows).map(result -> checkLastTime(result, zone));
+                            return hasMergedFit(call) ? results : addRegressions(call, models, results);
+                        }),
                         result -> iterateSteps(result, zone)));
     }
 
-    /** A series whose regressors lack a future value gets that error. */
+    /** A series whose forecast ends beyond the times of its column's type gets that error. */
+    private static SeriesAnalyses.Result<Forecast> checkLastTime(SeriesAnalyses.Result<Forecast> result, ZoneId zone) {
+        try {
+            if (result.value() instanceof Forecast forecast) {
+                ColumnType timeType = forecast.timeColumnType();
+                DateTimes.checkStorable(new TimeConverter(timeType, zone)
+                        .castKey(forecast.getKey(forecast.steps().getLast()), ColumnTypes.toPgType(timeType)));
+            }
+            return result;
+        } catch (ArimadbException e) {
+            return new SeriesAnalyses.Result<>(result.model(), null, e.getMessage());
+        }
+    }
+
+    /** A series whose regressors lack a future value, or have refused times, gets that error. */
     private static Stream<SeriesAnalyses.Result<Forecast>> addRegressions(
             FunctionCall call, SeriesModels models, Stream<SeriesAnalyses.Result<Forecast>> results) {
         RegressionForecasts regressions = new RegressionForecasts(
@@ -161,7 +178,8 @@ final class ForecastEachFunctions {
                                 null)
                         : result;
             } catch (ArimadbException e) {
-                if (e.getCode() != ErrorCode.NULL_VALUE_NOT_ALLOWED) {
+                if (e.getCode() != ErrorCode.NULL_VALUE_NOT_ALLOWED
+                        && !(e instanceof RegressorReader.SeriesTimesException)) {
                     throw e;
                 }
                 return new SeriesAnalyses.Result<>(model, null, e.getMessage());

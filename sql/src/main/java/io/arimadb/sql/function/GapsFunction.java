@@ -1,12 +1,15 @@
 package io.arimadb.sql.function;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.fit.SeriesAnalyses;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.coordinator.option.SearchOptions;
@@ -14,6 +17,7 @@ import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.gaps.Defect;
 import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.rpc.search.SeriesOccurrences;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -22,8 +26,11 @@ import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code arima_gaps}, which lists the gaps and the duplicate times of a series. */
@@ -112,27 +119,55 @@ final class GapsFunction {
         SearchRequest request = SearchArguments.createRequest(call, "(0,0,0)");
         TableSnapshot table = FitEachFunction.pinKeyedTable(scope, request.tableName());
         var converter = new TimeConverter(getKeyType(call), scope.getContext().getTimeZone());
-        return new SqlFunction.Rows<>(
-                table.series().size(),
-                () -> SeriesModels.flattenLazily(
-                        scope.getCoordinator()
-                                .getSeriesAnalyses()
-                                .listDefects(request, table, maxRows.orElse(MAX_ROW_COUNT)),
-                        series -> {
-                            SeriesDefects defects = series.value();
-                            if (defects == null) {
-                                throw new ArimadbException(
-                                        ErrorCode.INVALID_SERIES,
-                                        "series %s: %s".formatted(series.seriesId(), series.error()));
-                            }
-                            if (maxRows.isEmpty() && defects.gapCount() > MAX_ROW_COUNT) {
-                                throw createLimitError(
-                                        "series %s has %d gaps".formatted(series.seriesId(), defects.gapCount()));
-                            }
-                            return Iterators.transform(
-                                    defects.earliest().iterator(),
-                                    defect -> new Row(series.seriesId(), defect, converter));
-                        }));
+        return new SqlFunction.Rows<>(table.series().size(), () -> {
+            Stream<SeriesAnalyses.Result<SeriesAnalyses.GapList>> results = scope.getCoordinator()
+                    .getSeriesAnalyses()
+                    .listDefects(request, table, maxRows.orElse(MAX_ROW_COUNT));
+            return SeriesModels.flattenLazily(
+                    Streams.stream(warnAtEnd(results.iterator(), scope.getContext()::sendWarning))
+                            .onClose(results::close),
+                    series -> {
+                        SeriesAnalyses.GapList gaps = series.value();
+                        if (gaps == null) {
+                            throw new ArimadbException(
+                                    ErrorCode.INVALID_SERIES,
+                                    "series %s: %s".formatted(series.seriesId(), series.error()));
+                        }
+                        SeriesDefects defects = gaps.defects();
+                        if (maxRows.isEmpty() && defects.gapCount() > MAX_ROW_COUNT) {
+                            throw createLimitError(
+                                    "series %s has %d gaps".formatted(series.seriesId(), defects.gapCount()));
+                        }
+                        return Iterators.transform(
+                                defects.earliest().iterator(), defect -> new Row(series.seriesId(), defect, converter));
+                    });
+        });
+    }
+
+    /** Returns {@code results}, after the last of which one warning counts the series without a regular interval. */
+    private static Iterator<SeriesAnalyses.Result<SeriesAnalyses.GapList>> warnAtEnd(
+            Iterator<SeriesAnalyses.Result<SeriesAnalyses.GapList>> results, Consumer<String> warningListener) {
+        return new AbstractIterator<>() {
+            private final SeriesOccurrences irregularSeries = new SeriesOccurrences();
+            private long seriesCount;
+
+            @Override
+            protected SeriesAnalyses.@Nullable Result<SeriesAnalyses.GapList> computeNext() {
+                if (!results.hasNext()) {
+                    irregularSeries
+                            .formatWarning(seriesCount, "no list of gaps")
+                            .ifPresent(warningListener);
+                    return endOfData();
+                }
+                SeriesAnalyses.Result<SeriesAnalyses.GapList> series = results.next();
+                seriesCount++;
+                if (series.value() instanceof SeriesAnalyses.GapList gaps
+                        && !gaps.warning().isEmpty()) {
+                    irregularSeries.addSeries(series.seriesId(), gaps.warning());
+                }
+                return series;
+            }
+        };
     }
 
     private static ArimadbException createLimitError(String totals) {

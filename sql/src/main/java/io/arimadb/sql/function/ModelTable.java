@@ -5,6 +5,7 @@ import static io.arimadb.rpc.search.SeriesFits.STATE_COLUMN;
 import static io.arimadb.rpc.search.SeriesFits.STATE_PREFIX;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table with a model for each series, as a statement reads it. Its first column is the series' id. The column {@value SeriesFits#STATE_COLUMN} of
@@ -85,9 +87,13 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
     }
 
     private Stream<SeriesAnalyses.Model> scanModels(ScanRequest.RowOrder order) {
+        int namedIdIndex = Math.max(
+                0,
+                Iterables.indexOf(
+                        table.schema().columns(), column -> column.name().equals(SeriesIds.COLUMN_NAME)));
         var cursor = view.scanRows(new ScanRequest(
                 table.name(),
-                List.of(0, table.schema().getColumnIndex(STATE_COLUMN)),
+                List.of(0, table.schema().getColumnIndex(STATE_COLUMN), namedIdIndex),
                 KeyRange.ALL,
                 order,
                 ScanRequest.NO_LIMIT));
@@ -97,10 +103,27 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
                 .map(Optional::get)
                 .flatMap(rows -> IntStream.range(0, rows.getRowCount())
                         .filter(index -> !rows.isNull(0, index) && !rows.isNull(1, index))
-                        .mapToObj(
-                                index -> decodeModel(requireNonNull(rows.getValue(0, index)), rows.getText(1, index))))
+                        .mapToObj(index -> decodeModel(
+                                checkSeriesId(requireNonNull(rows.getValue(0, index)), rows.getValue(2, index)),
+                                rows.getText(1, index))))
                 .map(model -> followRename(model, namesByIdentity))
                 .onClose(cursor::close);
+    }
+
+    /** Returns {@code seriesId}, unless a later column {@value SeriesIds#COLUMN_NAME} has another, as in a copy that starts with its row numbers. */
+    private Object checkSeriesId(Object seriesId, @Nullable Object namedId) {
+        if (namedId != null && !seriesId.equals(namedId) && !seriesId.toString().equals(namedId.toString())) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "model_table \"%s\" needs the series' id as its first column, but \"%s\" is %s where %s is %s; omit one of the two columns"
+                            .formatted(
+                                    table.name(),
+                                    table.schema().columns().getFirst().name(),
+                                    seriesId,
+                                    SeriesIds.COLUMN_NAME,
+                                    namedId));
+        }
+        return seriesId;
     }
 
     /** If no table has the name of the model's source table, gives the model that table's present name. */

@@ -65,6 +65,15 @@ final class RegressorReader {
         }
     }
 
+    /** The times of one series in a table of future values are refused, so the other series can go on. */
+    static final class SeriesTimesException extends ArimadbException {
+        private static final long serialVersionUID = 1;
+
+        SeriesTimesException(String tableName, ArimadbException cause) {
+            super(cause.getCode(), "future_table \"%s\": %s".formatted(tableName, cause.getMessage()), cause);
+        }
+    }
+
     /** @param futureTableName null for the table from which a fit took its regressors */
     RegressorReader(StatementScope scope, ReadView tables, @Nullable String futureTableName) {
         this.scope = scope;
@@ -102,14 +111,14 @@ final class RegressorReader {
             return predictor.apply(readSharedTable(key));
         }
         RegressorTables.checkSchema(key.name, table.schema(), key.columnNames, key.timeType);
-        return callWithRows(
-                table,
-                series.id,
-                key.columnNames,
-                List.of(TimeRange.ALL),
-                BATCH_ROW_COUNT,
-                rows -> predictor.apply(RegressorTables.createTable(
-                        key.name, table.schema(), rows, key.timeType, key.zone, EstimatorVersion.LATEST)));
+        return callWithRows(table, series.id, key.columnNames, List.of(TimeRange.ALL), BATCH_ROW_COUNT, rows -> {
+            try {
+                return predictor.apply(RegressorTables.createTable(
+                        key.name, table.schema(), rows, key.timeType, key.zone, EstimatorVersion.LATEST));
+            } catch (ArimadbException e) {
+                throw e.getCode() == ErrorCode.INVALID_SERIES ? new SeriesTimesException(key.name, e) : e;
+            }
+        });
     }
 
     /** The source table may be long, so this reads only the rows around {@code times}, and halves those until the rows are few. */

@@ -109,6 +109,25 @@ class RegressionEachTest extends KeyedTableTestBase {
         JOIN arima_forecast_each('models', 1) AS stored USING (series_id) JOIN models USING (series_id) ORDER BY 1""")).containsExactly("complete|null|t", "gapped|1.000000|null", "long|0.000000|null");
     }
 
+    @Test
+    void refusedTimesOfAFutureTableFailOnlyTheirSeries() throws SQLException {
+        execute("DROP TABLE IF EXISTS own, own_future");
+        execute("CREATE TABLE own (id int, ts timestamptz, value float8, x float8, PRIMARY KEY (id, ts))");
+        execute("CREATE TABLE own_future (id int, ts timestamptz, x float8, PRIMARY KEY (id, ts))");
+        execute("""
+        INSERT INTO own SELECT id, timestamptz '2024-03-06 00:00+01' - i * interval '6 hours', sin(i / 5.0) + sin(i * i + id), sin(i / 5.0)
+        FROM generate_series(1, 2) id, generate_series(0, 199) i;
+        INSERT INTO own_future
+        SELECT id, (timestamp '2024-03-06' + i * interval '6 hours') AT TIME ZONE CASE id WHEN 1 THEN 'Europe/Berlin' ELSE 'America/New_York' END, 0.5
+        FROM generate_series(1, 2) id, generate_series(0, 55) i""");
+        execute(
+                "SELECT * FROM arima_fit_each('own', 'value', '(1,0,0)', 'models', regressors => ARRAY['x'], time_zone => 'Europe/Berlin')");
+
+        assertThat(queryRows("""
+        SELECT series_id, count(forecast), bool_or(error LIKE '%"own_future"%time zone%')
+        FROM arima_forecast_each('models', 7, future_table => 'own_future') GROUP BY 1 ORDER BY 1""")).containsExactly("1|7|null", "2|0|t");
+    }
+
     /** Each series has another regressor, a NULL value at hour 100, and six future rows. */
     private void createTableWithRegressors() throws SQLException {
         execute("DROP TABLE IF EXISTS own");

@@ -1,5 +1,6 @@
 package io.arimadb.sql.function;
 
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -33,6 +34,59 @@ class SeriesStreamTest extends KeyedTableTestBase {
                 .isEqualTo(expectedRows);
         assertThat(queryRows("SELECT series_id, time FROM arima_fill_each('models') WHERE error IS NULL ORDER BY 1, 2"))
                 .isEqualTo(expectedRows);
+    }
+
+    /** The longer series exceeds a chunk. */
+    @ParameterizedTest
+    @CsvSource({"200", "1500"})
+    void gapsWarnOfASeriesWithoutAnInterval(int rowCount) throws SQLException {
+        insertSeries("gaps", 100, "i <> 50");
+        String query = "SELECT * FROM arima_gaps('t', 'value')";
+        assertThat(queryWarnings(query)).isEmpty();
+        execute(
+                "INSERT INTO t SELECT 'irregular', timestamp '2024-01-01' + i * i * interval '7 seconds', 1 FROM generate_series(1, %d) i"
+                        .formatted(rowCount));
+
+        assertThat(queryWarnings(query + " ORDER BY first_time"))
+                .singleElement()
+                .asString()
+                .startsWith(
+                        "1 of 2 series has no list of gaps, such as series irregular: the times have no regular interval");
+        assertThat(queryRows(query)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"integer | 2147483646 - i | i", "date | date '9999-12-30' - i | date '2024-01-01' + i"})
+    void forecastBeyondTheLastTimeFailsOnlyItsSeries(String type, String lateTime, String time) throws SQLException {
+        execute("DROP TABLE t; CREATE TABLE t (id int, ts %s, value float8, PRIMARY KEY (id, ts))".formatted(type));
+        execute(
+                "INSERT INTO t SELECT id, CASE id WHEN 1 THEN %s ELSE %s END, sin(i * i) FROM generate_series(1, 2) id, generate_series(0, 99) i"
+                        .formatted(time, lateTime));
+        execute("SELECT * FROM arima_fit_each('t', 'value', '(1,0,0)', 'models')");
+
+        assertThat(
+                        queryRows(
+                                "SELECT series_id, count(time), count(error) FROM arima_forecast_each('models', 3) GROUP BY 1 ORDER BY 1"))
+                .containsExactly("1|3|0", "2|0|1");
+    }
+
+    @Test
+    void modelsAreRefusedIfTheirFirstColumnContradictsTheirIds() throws SQLException {
+        insertSeries("a", 100, "true");
+        execute("SELECT * FROM arima_fit_each('t', 'value', '(1,0,0)', 'models')");
+        String copy =
+                "DROP TABLE IF EXISTS u; CREATE TABLE u WITH (time_column = '') AS SELECT %s, model_state FROM models";
+        String query = "SELECT series_id FROM arima_forecast_each('u', 1)";
+
+        execute(copy.formatted("0 AS index, series_id"));
+        assertSqlError("22023", () -> execute(query)).hasMessageContainingAll("\"index\"", "series_id");
+        execute(copy.formatted("series_id AS meter, series_id"));
+        assertThat(queryRows(query)).containsExactly("a");
+        execute(copy.formatted("'b'::text AS meter"));
+        assertThat(queryRows(query)).containsExactly("b");
     }
 
     /** The LIMIT has DuckDB compute the same query. */

@@ -221,6 +221,8 @@ final class SeriesOperation {
         List<Defect> gaps = gapCount == 0
                 ? List.of()
                 : Defect.listGaps(planned.plan().grid(), KeyRuns.of(planned.readings()), request.getMaxDefectCount());
-        return AnalysisMessages.toResponse(gaps, gapCount, 0);
+        return AnalysisMessages.toResponse(gaps, gapCount, 0).toBuilder()
+                .setWarning(planned.plan().getGapListWarning())
+                .build();
     }
 }
