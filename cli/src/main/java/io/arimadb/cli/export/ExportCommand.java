@@ -22,6 +22,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,6 +82,10 @@ public final class ExportCommand implements Callable<Integer> {
             rowCount = name.endsWith(".parquet")
                     ? writeParquet(client, select, copy + "(FORMAT binary)", isQuery, partialFile.path())
                     : writeCsv(client, copy + "(FORMAT csv, HEADER)", partialFile.path(), name.endsWith(".gz"));
+            // The driver passes the warnings of a COPY to its connection.
+            for (SQLWarning warning = client.connection().getWarnings(); warning != null; warning = warning.getNextWarning()) {
+                System.err.println(warning.getMessage());
+            }
         }
         partialFile.moveToTarget();
         System.out.printf("Wrote %s rows to %s in %s.%n", rowCount, file, stopwatch);
@@ -116,6 +121,7 @@ public final class ExportCommand implements Callable<Integer> {
         }
         // Functions that fit or forecast need READ COMMITTED, in which a definition can change between the statements.
         client.connection().rollback();
+        client.connection().clearWarnings();
         client.connection().setAutoCommit(true);
         client.connection().setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
         List<ExportedColumn> columns = describeColumns(client, select);

@@ -114,13 +114,15 @@ class ExportCommandTest {
         long fitId = client.executeQuery("SELECT fit_id FROM arima_fit('exported_forecast', 'value', '(1,0,0)')")
                 .getColumn("fit_id", Long.class)
                 .getFirst();
+        client.executeUpdate("DELETE FROM exported_forecast WHERE ts = (SELECT min(ts) FROM exported_forecast)");
 
-        assertThat(runCommand(
-                                "export --query",
-                                "SELECT * FROM arima_forecast(%d, steps => 3)".formatted(fitId),
-                                directory.resolve("forecast.parquet"))
-                        .checkSuccess())
-                .startsWith("Wrote 3 rows");
+        Programs.Result result = runCommand(
+                "export --query",
+                "SELECT * FROM arima_forecast(%d, steps => 3)".formatted(fitId),
+                directory.resolve("forecast.parquet"));
+
+        assertThat(result.checkSuccess()).startsWith("Wrote 3 rows");
+        assertThat(result.stderr()).containsOnlyOnce("has changed since");
     }
 
     @Test
