@@ -27,5 +27,6 @@ A model testing that fix found two more forms:
 
 An append of three dates, or beside a column named `Start Time`, still lost its time of day. An append of only midnights beside several other columns is
 now refused without a time option, whatever the names and the number of dates. `AppendedTimeTest`, formerly `ShortAppendTest`, also loads the row beside `PERIOD` with `--time-column`.
-That also refused the midnight row of `ts,kwh,temperature`. A written midnight is now accepted if no other column is named like a time of day or has cells that an option could read as one
-(`acceptsAppendThatCannotLackItsTimeOfDay`). A small integer stays ambiguous (`acceptsMidnightBesideAnIntegerReading` is expected to fail). See [the rules of the loader](../../loader-rules.md).
+That also refused the midnight row of `ts,kwh,temperature`. A written midnight is now accepted if it does not repeat within a series, and the other columns are stored and hold words or fractions
+(`acceptsAppendThatCannotLackItsTimeOfDay`). A first version accepted any cell that no option can read, and a model that tested it overwrote midnight readings with a file whose time of day was
+`0 days 05:00:00` (`refusesWrittenMidnightBesideAPossibleTimeOfDay`, `refusesWrittenMidnightThatRepeatsOrHasAnIgnoredColumn`). An integer stays ambiguous (`acceptsMidnightBesideAnIntegerReading` is expected to fail). See [the rules of the loader](../../loader-rules.md).

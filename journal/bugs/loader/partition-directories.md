@@ -26,4 +26,7 @@ A model that read the change suspected two silent errors, which 0.6.0 has too.
 Refusing every ignored directory beside an absent column would be the simpler rule, but it stops appends under `year=2024/` that omit a column, which 0.6.0 documents. `site=7/` therefore still
 stores NULL in a `meter_id` that is not a series column, with two notices. Cost: daily files under the hour of their ingestion need `--time-column`, unless the table has dates.
 
+A model that tested these fixes found needless refusals. `period=1/` now counts as a time of day only if the load has one date or a repeated one, a local midnight may lie under its hour of UTC, a directory
+such as `day=05/` is never a misnamed `day_type`, and `--columns` can list the directories of a file without a header.
+
 The script `partition_time_stores_footer` rejects a right behavior: its file is refused for lack of `--time-column`, as 0.6.0 did, but it accepts only a refusal that names the total.

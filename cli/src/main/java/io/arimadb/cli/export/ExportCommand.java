@@ -83,7 +83,9 @@ public final class ExportCommand implements Callable<Integer> {
                     ? writeParquet(client, select, copy + "(FORMAT binary)", isQuery, partialFile.path())
                     : writeCsv(client, copy + "(FORMAT csv, HEADER)", partialFile.path(), name.endsWith(".gz"));
             // The driver passes the warnings of a COPY to its connection.
-            for (SQLWarning warning = client.connection().getWarnings(); warning != null; warning = warning.getNextWarning()) {
+            for (SQLWarning warning = client.connection().getWarnings();
+                    warning != null;
+                    warning = warning.getNextWarning()) {
                 System.err.println(warning.getMessage());
             }
         }

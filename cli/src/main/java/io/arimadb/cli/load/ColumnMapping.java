@@ -96,7 +96,7 @@ final class ColumnMapping {
             return;
         }
         List<String> ignoredNames = file.directoryColumns().names().stream()
-                .filter(name -> !file.layout().hasSourceColumn(name))
+                .filter(name -> !file.layout().hasSourceColumn(name) && !isCalendarName(name))
                 .toList();
         for (int index = 0; index < schema.getNamedColumns().size(); index++) {
             if (sources.get(index) != ABSENT || index == schema.timeColumnIndex()) {
@@ -118,6 +118,11 @@ final class ColumnMapping {
                         LoadOptions.formatOption("--columns", String.join(",", allNames)));
             }
         }
+    }
+
+    /** Such a directory partitions by time, although columns such as day_type share its name. */
+    private static boolean isCalendarName(String name) {
+        return ColumnNames.isTimeName(name) || ColumnNames.findIndex(RowLayout.DATE_PART_NAMES, name) >= 0;
     }
 
     /** A column that is absent while another is ignored is probably misnamed, so that is an error. */

@@ -31,6 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,9 @@ record SourceFile(
                 ? List.of()
                 : existingSchema.getNamedColumns().stream().map(Column::name).toList();
         PartitionColumns partitionColumns = PartitionColumns.find(path, input.getHeader());
-        int headerSize = input.getHeader().size();
+        int headerSize = input.getHeader().isEmpty()
+                ? findHeaderlessWidth(input, givenNames, partitionColumns.names())
+                : input.getHeader().size();
         List<String> names;
         if (headerSize > 0
                 && givenNames.size() == headerSize + partitionColumns.names().size()) {
@@ -352,6 +355,24 @@ record SourceFile(
                         && input.findColumnType(column).equals(Optional.of(ColumnType.TEXT))
                         && layout.findFileColumn(column) == column)
                 .collect(toSet());
+    }
+
+    /**
+     * Returns the number of columns of a file without a header if {@code givenNames} end with the directories' names or related ones, and otherwise 0. The width
+     * of the rows alone is no evidence, since a worksheet omits empty last cells.
+     */
+    private static int findHeaderlessWidth(InputFile input, List<String> givenNames, List<String> directoryNames) {
+        int width = input.getSample().stream()
+                .mapToInt(row -> row.cells().size())
+                .max()
+                .orElse(0);
+        return !directoryNames.isEmpty()
+                        && givenNames.size() == width + directoryNames.size()
+                        && IntStream.range(0, directoryNames.size())
+                                .allMatch(index -> ColumnNames.areRelated(
+                                        directoryNames.get(index), givenNames.get(width + index)))
+                ? width
+                : 0;
     }
 
     private static boolean hasTimeColumn(InputFile input, List<String> names, @Nullable TableSchema existingSchema) {

@@ -1,15 +1,19 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadOptions.formatOption;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.PartitionColumns;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DateFormats;
+import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.PeriodColumns;
 import io.arimadb.cli.load.text.PeriodLabel;
 import io.arimadb.cli.load.text.TimeRanges;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.storage.ColumnType;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,16 +35,19 @@ final class TimeColumnCheck {
     private static final Pattern HOUR_NAME = Pattern.compile("hour.*|h|he|hr", Pattern.CASE_INSENSITIVE);
     private static final Pattern TIME_OF_DAY_NAME = Pattern.compile(
             "hour([ _]?ending)?|time([ _]?of[ _]?day)?|(settlement[ _]?)?period", Pattern.CASE_INSENSITIVE);
+    /** These can also be a fiscal period, or the horizon of a forecast. */
+    private static final Pattern AMBIGUOUS_DIRECTORY_NAME = Pattern.compile("period|h|hours", Pattern.CASE_INSENSITIVE);
+
     private static final Pattern DATE_NAME = Pattern.compile(".*(date|day)", Pattern.CASE_INSENSITIVE);
     private static final Pattern MIDNIGHT = Pattern.compile("[0:.]+|12[0:]* ?am", Pattern.CASE_INSENSITIVE);
     private static final int MAX_PERIOD_NUMBER = 300;
-    private static final int MAX_COMPACT_CLOCK_TIME = 2400;
     private static final int MAX_LISTED_VALUE_COUNT = 5;
 
     private static final String REPEAT_ADVICE =
             ", but a fit needs one. If other columns are part of the time, pass --time-column, --date-columns, --period-column or"
                     + " --time-of-day-column; if they name a series, --series-columns or --where; if the times are local, --time-zone";
 
+    private final RowEncoder encoder;
     private final SourceFile file;
     private final List<String> names;
     private final int timeColumn;
@@ -48,6 +55,7 @@ final class TimeColumnCheck {
     private final boolean isDaily;
 
     private TimeColumnCheck(RowEncoder encoder, KeySample sample) {
+        this.encoder = encoder;
         file = encoder.getFile();
         names = file.columnNames();
         timeColumn = encoder.getTimeColumn();
@@ -156,12 +164,7 @@ final class TimeColumnCheck {
             return;
         }
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
-        if (showsMidnight(rows)
-                && IntStream.range(0, names.size())
-                        .filter(column -> column != timeColumn
-                                && !seriesColumns.contains(column)
-                                && !file.layout().isPartitionColumn(column))
-                        .noneMatch(column -> mayHoldTimeOfDay(rows, column))) {
+        if (showsMidnight(rows) && !mayLackTimeOfDay(sample, rows, seriesColumns)) {
             return;
         }
         String advice = RepeatedTimes.find(sample)
@@ -174,21 +177,43 @@ final class TimeColumnCheck {
         reportProblem("the times are all at midnight; if other columns hold the time of day, pass " + advice, true);
     }
 
-    /** Returns whether the name of {@code column} suggests a time of day, or an option could read its cells as one. */
+    /** Returns whether a time repeats within a series, or another column is ignored or can hold the time of day. {@code rows} are those of {@code sample}. */
+    private boolean mayLackTimeOfDay(KeySample sample, List<Row> rows, List<Integer> seriesColumns) {
+        boolean repeatsTime = sample.getGroups().stream()
+                .anyMatch(group -> group.stream()
+                                .map(row ->
+                                        seriesColumns.stream().map(row::getCell).toList())
+                                .distinct()
+                                .count()
+                        < group.size());
+        List<Integer> storedColumns = IntStream.range(
+                        0, encoder.getSchema().columns().size())
+                .mapToObj(encoder::getSourceColumn)
+                .toList();
+        return repeatsTime
+                || IntStream.range(0, names.size())
+                        .filter(column -> column != timeColumn
+                                && !seriesColumns.contains(column)
+                                && !file.layout().isPartitionColumn(column))
+                        .anyMatch(column -> !storedColumns.contains(column) || mayHoldTimeOfDay(rows, column));
+    }
+
+    /** Returns false only for a column of words, or of numbers that are mostly no positive integers, whose name suggests no time. */
     private boolean mayHoldTimeOfDay(List<Row> rows, int column) {
         List<String> values = rows.stream()
-                .map(row -> row.getCell(column))
+                .map(row -> file.getValue(row, column))
                 .filter(value -> !file.options().isMissing(value))
                 .toList();
-        List<Integer> numbers = values.stream()
+        List<Integer> integers = values.stream()
                 .flatMap(value -> PeriodLabel.find(value).stream())
                 .map(PeriodLabel::number)
-                .filter(number -> number >= 0 && number <= MAX_COMPACT_CLOCK_TIME)
                 .toList();
         return hasPeriodName(column)
-                || file.findDurationUnit(column).isPresent()
-                || values.stream().anyMatch(TimeColumnCheck::isTimeOfDay)
-                || (2 * numbers.size() >= values.size() && numbers.stream().anyMatch(number -> number > 0));
+                || values.stream()
+                        .anyMatch(value -> !DecimalSeparator.isNumber(value)
+                                && value.chars().anyMatch(Character::isDigit))
+                || (2 * integers.size() >= values.size() && integers.stream().anyMatch(number -> number > 0))
+                || file.findDurationUnit(column).isPresent();
     }
 
     /**
@@ -230,6 +255,14 @@ final class TimeColumnCheck {
                 || (dateNames.isEmpty() && name.equals(names.get(timeColumn)))) {
             return;
         }
+        String value = directories.findValue(name).orElseThrow();
+        List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
+        boolean hasOneRowPerDate =
+                rows.size() > 1 && rows.size() == sample.getGroups().size();
+        if ((AMBIGUOUS_DIRECTORY_NAME.matcher(name).matches() && (hasOneRowPerDate || !value.matches("\\d+")))
+                || rows.stream().allMatch(row -> isInUtcHour(row, value))) {
+            return;
+        }
         List<String> clockNames = RowLayout.findClockColumns(
                 Stream.concat(names.stream(), directories.names().stream())
                         .distinct()
@@ -245,9 +278,9 @@ final class TimeColumnCheck {
             return;
         }
         describeMissingTimeOfDay(
-                        sample.getGroups().stream().flatMap(List::stream).toList(),
+                        rows,
                         clockNames,
-                        List.of(directories.findValue(name).orElseThrow()),
+                        List.of(value),
                         HOUR_NAME.matcher(name).matches())
                 .ifPresent(problem -> {
                     if (file.layout().isUnconfirmedPartitionColumn(timeColumn)) {
@@ -257,6 +290,15 @@ final class TimeColumnCheck {
                     }
                     reportProblem(problem, true);
                 });
+    }
+
+    /** Returns whether the time of {@code row} has an offset, and lies in {@code hour} of UTC, as a local midnight does in a data set that is partitioned by UTC. */
+    private boolean isInUtcHour(Row row, String hour) {
+        TimeParser.ParsedTime time =
+                requireNonNull(encoder.getKeyParser()).getTimeParser().parseTime(row.getCell(timeColumn));
+        return time.isInstant()
+                && Integer.valueOf(DateTimes.toLocalDateTime(time.micros()).getHour())
+                        .equals(Ints.tryParse(hour));
     }
 
     /** Returns nothing unless the {@code values} of the first of {@code clockNames} can complete the dates of {@code rows}. */

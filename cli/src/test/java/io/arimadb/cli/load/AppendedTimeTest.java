@@ -45,12 +45,26 @@ class AppendedTimeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"05:00", "530", "6", "6.0", "HE06", "05 - 06"})
-    void refusesWrittenMidnightBesideACellThatAnOptionCanRead(String cell) throws Exception {
+    @ValueSource(strings = {"05:00", "530", "6", "6.0", "HE06", "05 - 06", "18000", "0 days 05:00:00", "5h00"})
+    void refusesWrittenMidnightBesideAPossibleTimeOfDay(String cell) throws Exception {
         Path file = writeFile("start,slot,v\n2024-03-02 00:00:00," + cell + ",1.5\n");
         TableSchema schema = loadIntoNewTable(file).schema();
 
         assertThatThrownBy(() -> loadIntoTable(schema, file)).hasMessageContaining("all at midnight");
+    }
+
+    @Test
+    void refusesWrittenMidnightThatRepeatsOrHasAnIgnoredColumn() throws Exception {
+        String header = "start,offset,v\n";
+        String row = "2024-03-02 00:00:00,0.25,1.5\n";
+        TableSchema schema = loadIntoNewTable(writeFile(header + row)).schema();
+        TableSchema narrowSchema = loadIntoNewTable(writeFile("start,v\n2024-03-02 00:00:00,1.5\n"))
+                .schema();
+
+        assertThatThrownBy(() -> loadIntoTable(narrowSchema, writeFile(header + row)))
+                .hasMessageContaining("all at midnight");
+        assertThatThrownBy(() -> loadIntoTable(schema, writeFile(header + row + "2024-03-02 00:00:00,0.75,2.5\n")))
+                .hasMessageContaining("all at midnight");
     }
 
     @Test

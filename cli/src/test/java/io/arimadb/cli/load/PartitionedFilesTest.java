@@ -202,8 +202,7 @@ class PartitionedFilesTest {
     @ParameterizedTest
     @CsvSource({"meter, meter_id", "meter, METERID", "meterNo, meter_id", "id, meter_id", "meter_id, meter"})
     void refusesToIgnoreDirectoryThatResemblesAnAbsentColumn(String name, String columnName) throws Exception {
-        TableSchema schema = new TableSchema(
-                List.of(SCHEMA.columns().get(0), SCHEMA.columns().get(1), new Column(columnName, ColumnType.TEXT)), 0);
+        TableSchema schema = createSchemaWith(columnName);
         List<Path> files = List.of(writeFile("year=2024/" + name + "=7", CONTENT));
 
         assertThatThrownBy(() -> loadIntoTable(schema, files.getFirst()))
@@ -217,6 +216,50 @@ class PartitionedFilesTest {
     }
 
     @Test
+    void periodDirectoryIsATimeOfDayOnlyIfDatesRepeat() throws Exception {
+        String content = "date,v\n2024-01-01,0\n2024-01-02,1\n";
+        List<Path> files = List.of(writeFile("period=1", content), writeFile("period=2", content));
+
+        assertThat(loadIntoNewTable(writeFile("period=Q1", content)).rows()).hasSize(2);
+        assertThat(loadIntoNewTable(files.getFirst()).rows()).hasSize(2);
+        assertThatThrownBy(() -> LoadedFile.loadFiles(
+                        createDateSchema(ColumnType.TIMESTAMP), List.of(), List.of(), List.of(), files))
+                .hasMessageContaining("--period-column period");
+    }
+
+    @Test
+    void acceptsLocalMidnightUnderItsHourOfUtc() throws Exception {
+        String content = "date,v\n2024-01-05 00:00:00+01:00,0\n";
+        TableSchema schema = createDateSchema(ColumnType.TIMESTAMPTZ);
+
+        loadIntoTable(schema, writeFile("hour=23", content), "--time-zone=Europe/Berlin")
+                .assertIsSeries("2024-01-04T23:00", 60, 1);
+        assertThatThrownBy(() -> loadIntoTable(schema, writeFile("hour=05", content), "--time-zone=Europe/Berlin"))
+                .hasMessageContaining("lacks the column \"hour\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"day=05, day_type", "year=2024, year_built", "date=2024-01-05, corrected_date"})
+    void calendarDirectoryIsNoMisnamedColumn(String directories, String columnName) throws Exception {
+        assertThat(loadIntoTable(createSchemaWith(columnName), writeFile(directories, CONTENT))
+                        .rows())
+                .containsExactly("1|2.5|NULL");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"meter_id, 1|2.5|7", "meter, 1|2.5|NULL"})
+    void namesTheDirectoriesOfAFileWithoutHeader(String givenName, String expectedRow) throws Exception {
+        assertThat(LoadedFile.loadFiles(
+                                createSchemaWith("meter_id"),
+                                List.of(),
+                                List.of(),
+                                List.of("ts", "v", "year", givenName),
+                                List.of(writeFile("year=2024/meter=7", "1,2.5\n")))
+                        .rows())
+                .containsExactly(expectedRow);
+    }
+
+    @Test
     void refusesToIgnoreAnyDirectoryIfTheSeriesColumnIsAbsent() {
         assertThatThrownBy(() -> LoadedFile.loadWithSeriesColumns(SCHEMA, List.of(2), writeFile("site=7", CONTENT)))
                 .hasMessageContaining("--columns ts,v,site");
@@ -225,6 +268,11 @@ class PartitionedFilesTest {
     @Test
     void namesTheFilesOfADirectory() {
         assertThatThrownBy(() -> loadIntoNewTable(directory)).hasMessageContaining("/*/*.parquet for a partitioned");
+    }
+
+    private static TableSchema createSchemaWith(String columnName) {
+        return new TableSchema(
+                List.of(SCHEMA.columns().get(0), SCHEMA.columns().get(1), new Column(columnName, ColumnType.TEXT)), 0);
     }
 
     private static TableSchema createDateSchema(ColumnType type) {
