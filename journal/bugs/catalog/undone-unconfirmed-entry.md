@@ -24,3 +24,10 @@ No node can prove that the record was never confirmed, since that knowledge may 
 
 A coordinator that is admitted by a survey of the workers could raise its term to the clock's milliseconds, so that the undone history wins no later election. On the 10 seeds, that let 2 continue and 8 still stopped.
 It was not kept, since it makes elections depend on clocks. `CatalogSimulationTest.clusterContinuesAfterAnOldDiskHasUndoneAnUnconfirmedCommit` is expected to fail.
+
+## Further seeds
+
+Seeds 20,000 to 49,999 had no wrong read and no lost commit. Ten stopped with `the catalog was rolled back`, and five without progress, as those five also do on the earlier code.
+
+Only seed 23162 was traced, and it has another cause. An emptied coordinator was admitted at the start of a generation with boot count 1, while its peers kept 4 for it. Its next restart took the disk for outdated,
+and another disk was old by then. It is not fixed, and was not tried on real processes. `coordinatorThatJoinedWithAnEmptiedDiskRestartsBesideAnOldDisk` is expected to fail.

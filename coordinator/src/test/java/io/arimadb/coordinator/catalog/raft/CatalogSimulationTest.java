@@ -69,6 +69,15 @@ class CatalogSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "an emptied coordinator that joins with a change gets a lower boot count than its peers have for it",
+            withExceptions = AssertionError.class)
+    void coordinatorThatJoinedWithAnEmptiedDiskRestartsBesideAnOldDisk() throws IOException {
+        assertThat(runSeed(23162, PlantedFault.NONE)).contains(Event.EMPTY_DISK, Event.OLD_DISK);
+    }
+
+    @Test
     void singleCoordinatorServesNoOldDisk() throws IOException {
         Multiset<Event> events = EnumMultiset.create(Event.class);
         for (int seed = 0; seed < SEED_COUNT; seed++) {
