@@ -162,6 +162,23 @@ class NumericComparisonTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void distinguishesAComputedNumericFromNull(int minFragmentRows) throws SQLException {
+        assertEqualRows(
+                minFragmentRows,
+                List.of(
+                        SELECT_IDS.formatted("id + 0 IS NOT DISTINCT FROM NULL::bigint"),
+                        SELECT_IDS.formatted("NULL::bigint IS DISTINCT FROM id + 0"),
+                        SELECT_IDS.formatted("array_position(ARRAY[id + 0], NULL::bigint) = 1")));
+        for (int type : List.of(Types.BIGINT, Types.NUMERIC)) {
+            servers.assertEqualExecutions(
+                    "SELECT count(*), sum(ts) FROM compared WHERE id + 0 IS NOT DISTINCT FROM ?",
+                    type,
+                    List.of(Collections.singletonList(null), List.of(1L)));
+        }
+    }
+
     @Test
     void refusesADeleteThatWouldRoundAnIntegerToAComputedNumeric() {
         ServerPair.Comparison deletion =

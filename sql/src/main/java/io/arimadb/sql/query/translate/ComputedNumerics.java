@@ -21,7 +21,12 @@ final class ComputedNumerics {
      */
     static Expr convertOperand(Expr value, ComparisonOperator operator, Expr other) {
         if (isComputed(value) && isConstant(other) && mayRound(other)) {
-            return StoredNumerics.createCall("java_check_against_bound({0}, {1}::VARCHAR)", NUMERIC, value, other);
+            // The call is strict, but the value must stay what it is beside a NULL, as for IS DISTINCT FROM.
+            Expr bound = StoredNumerics.createCase(
+                    Comparisons.testNull(other, /* isNegated= */ false),
+                    CastTranslator.castValue(Literals.createNumber("0"), other.type()),
+                    other);
+            return StoredNumerics.createCall("java_check_against_bound({0}, {1}::VARCHAR)", NUMERIC, value, bound);
         }
         boolean isEquality = operator == ComparisonOperator.EQUAL || !operator.isIntervalBound();
         return isEquality && !isConstant(value) ? convertEqualityOperand(value, other) : value;

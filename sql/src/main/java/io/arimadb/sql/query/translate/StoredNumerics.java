@@ -199,7 +199,7 @@ final class StoredNumerics {
         return CastTranslator.castValue(Literals.createString(Double.toString(value)), DOUBLE);
     }
 
-    private static Expr createCase(Expr condition, Expr result, Expr defaultResult) {
+    static Expr createCase(Expr condition, Expr result, Expr defaultResult) {
         List<Expr> operands = List.of(condition, result, defaultResult);
         return Expr.of(Expressions.createCase(Expr.getTrees(operands)), operands);
     }
