@@ -1,6 +1,6 @@
 # A scan's pages of repeated texts exceeded their reservation
 
-Found by a model that ran `HeapStressTest`: with seed 3, 60,000 series and 256 MiB, the coordinator exited while eight sessions copied a table of long ids.
+Found by a model that read the code after a crash in `HeapStressTest`. Heap dumps later showed [another cause](listed-series-ids-exhaust-heap.md) of such crashes.
 
 **Cause.** A scan sized its pages and its reservation by a block's stored bytes, in which a repeated text counts once. A page that was meant to have 256 KiB could have 11 MB, since a worker checked its size only between batches.
 

@@ -20,6 +20,6 @@ a table's ids, and repeated the ids for every restored copy and restore point. L
 **Test.** `SharedCatalogMemoryTest`. With real processes, release 0.6.0 loaded a snapshot of 500,000 series that this code had written at cluster version 2, and three coordinators with heaps of 256 MiB
 and a full catalog caught up an emptied one and restarted.
 
-**Still open.** A transaction reserves three times the ids of the tables that it creates, so the backup of that cluster could not be restored on the same heap.
+The backup of that cluster [could not be restored](restore-copies-series-ids.md) on the same heap.
 
 **Cost.** Loading a snapshot reads the file three times: for the checksum, the fields' bounds and their content. A dictionary of long ids has more segments, and a lookup of a new id probes each: adding 1e6 UUIDs in batches of 10,000 on a heap of 1 GiB took 1.14 to 1.40 s of CPU, against 0.93 to 1.01 s (three alternating runs on a busy machine). The tables of a full restore must now fit the catalog's limit.

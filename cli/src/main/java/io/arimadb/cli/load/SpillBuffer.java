@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.primitives.Bytes;
 import io.arimadb.cli.client.InvalidInputException;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Bytes that one thread appends and then reads at random. They move to a temporary file once they exceed {@link #MAX_HEAP_BYTES}. */
@@ -19,6 +21,7 @@ final class SpillBuffer implements AutoCloseable {
     private static final int MAX_HEAP_BYTES = 1 << 18;
 
     private final Arena arena = Arena.ofShared();
+    private final CRC32C checksum = new CRC32C();
     private byte[] pendingBytes = {};
     private int pendingByteCount;
     private long writtenByteCount;
@@ -37,13 +40,14 @@ final class SpillBuffer implements AutoCloseable {
         }
     }
 
-    /** Returns all bytes, which are valid until {@link #close}. */
+    /** Verifies and returns all bytes, which are valid until {@link #close}. */
     MemorySegment mapBytes() {
         if (channel == null) {
             return MemorySegment.ofArray(pendingBytes).asSlice(0, pendingByteCount);
         }
         writePendingBytes();
         try {
+            verifyFile(channel);
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, writtenByteCount, arena);
         } catch (IOException e) {
             throw createError(e);
@@ -58,6 +62,23 @@ final class SpillBuffer implements AutoCloseable {
         }
     }
 
+    @VisibleForTesting
+    @Nullable
+    FileChannel getChannel() {
+        return channel;
+    }
+
+    private void verifyFile(FileChannel file) throws IOException {
+        CRC32C actual = new CRC32C();
+        ByteBuffer buffer = ByteBuffer.allocate(MAX_HEAP_BYTES);
+        for (long position = 0; file.read(buffer.clear(), position) >= 0; position += buffer.limit()) {
+            actual.update(buffer.flip());
+        }
+        if (actual.getValue() != checksum.getValue()) {
+            throw new IOException("their file is corrupt");
+        }
+    }
+
     private void writePendingBytes() {
         try {
             if (channel == null) {
@@ -67,6 +88,7 @@ final class SpillBuffer implements AutoCloseable {
             while (buffer.hasRemaining()) {
                 writtenByteCount += channel.write(buffer);
             }
+            checksum.update(pendingBytes, 0, pendingByteCount);
             pendingByteCount = 0;
         } catch (IOException e) {
             throw createError(e);

@@ -1,29 +1,31 @@
 package io.arimadb.coordinator.batch;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.arimadb.common.Blocking;
+import io.arimadb.storage.SpillFiles;
 import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A stack of the batches of a job's inputs, in an unlinked file that the first push creates. Not thread-safe. */
 final class InputStack<I> implements AutoCloseable {
     private final BatchJob<I, ?> job;
     private final Path directory;
-    private final Deque<Long> startOffsets = new ArrayDeque<>();
+    private final Deque<Entry> entries = new ArrayDeque<>();
     private @Nullable FileChannel file;
     private long endOffset;
+
+    private record Entry(int byteCount, int checksum) {}
 
     InputStack(BatchJob<I, ?> job, Path directory) {
         this.job = job;
@@ -31,7 +33,7 @@ final class InputStack<I> implements AutoCloseable {
     }
 
     boolean isEmpty() {
-        return startOffsets.isEmpty();
+        return entries.isEmpty();
     }
 
     /** A failure leaves the stack unchanged. */
@@ -45,21 +47,20 @@ final class InputStack<I> implements AutoCloseable {
         while (bytes.hasRemaining()) {
             getFile().write(bytes, endOffset + bytes.position());
         }
-        startOffsets.push(endOffset);
+        entries.push(new Entry(bytes.limit(), SpillFiles.computeChecksum(bytes.array())));
         endOffset += bytes.limit();
     }
 
     List<I> popBatch() {
-        long startOffset = startOffsets.pop();
-        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(endOffset - startOffset));
-        endOffset = startOffset;
+        Entry entry = entries.getFirst();
         try {
-            while (bytes.hasRemaining()) {
-                if (getFile().read(bytes, startOffset + bytes.position()) < 0) {
-                    throw new IOException("the spill file ends before offset " + (startOffset + bytes.limit()));
-                }
-            }
-            DataInput input = ByteStreams.newDataInput(bytes.array());
+            DataInput input = ByteStreams.newDataInput(SpillFiles.readRange(
+                    getFile(),
+                    endOffset - entry.byteCount,
+                    entry.byteCount,
+                    entry.checksum,
+                    "a spill file of the coordinator"));
+            endOffset -= entries.pop().byteCount;
             List<I> inputs = new ArrayList<>();
             for (int count = input.readInt(); count > 0; count--) {
                 inputs.add(job.readInput(input));
@@ -82,14 +83,10 @@ final class InputStack<I> implements AutoCloseable {
         }
     }
 
-    private FileChannel getFile() throws IOException {
+    @VisibleForTesting
+    FileChannel getFile() throws IOException {
         if (file == null) {
-            file = FileChannel.open(
-                    directory.resolve("inputs-" + UUID.randomUUID()),
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE);
+            file = SpillFiles.createFile(directory, "inputs-");
         }
         return file;
     }

@@ -4,12 +4,15 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.storage.BlockId;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,6 +36,9 @@ public final class CatalogCodec {
 
     static void encodeParts(CatalogState state, int maxPartSize, Consumer<StoredCatalog> sink) {
         sink.accept(encodeHeader(state));
+        if (splitsStagedCommits(state)) {
+            state.getOpenTransactions().forEach(transaction -> encodeFragments(transaction, sink));
+        }
         new StoredTables.Encoder(state, maxPartSize, sink).encodeTables();
         for (List<BlockId> blockIds : Iterables.partition(state.getAllReplicas().keySet(), maxPartSize)) {
             sink.accept(StoredCatalog.newBuilder()
@@ -74,6 +80,24 @@ public final class CatalogCodec {
         return (part.hasUndo() ? header.setUndo(part.getUndo().toBuilder().clearPoints()) : header).build();
     }
 
+    /** Release 0.6.0 would take a transaction's last element for all of it. */
+    private static boolean splitsStagedCommits(CatalogState state) {
+        return state.getClusterVersion().isAtLeast(ClusterVersion.THIRD);
+    }
+
+    /** Gives each staged fragment a further element with the id of {@code transaction}, since a parser holds a field twice. */
+    private static void encodeFragments(OpenTransaction transaction, Consumer<StoredCatalog> sink) {
+        for (ByteBuffer fragment : transaction.stagedRestore().asReadOnlyByteBufferList()) {
+            if (fragment.hasRemaining()) {
+                sink.accept(StoredCatalog.newBuilder()
+                        .addTransactions(StoredCatalog.Transaction.newBuilder()
+                                .setId(transaction.id())
+                                .setStagedRestore(ByteString.copyFrom(fragment)))
+                        .build());
+            }
+        }
+    }
+
     private static StoredCatalog encodeHeader(CatalogState state) {
         StoredCatalog.Builder message = encodeUsersAndIds(state)
                 .setLogIndex(state.logIndex)
@@ -95,7 +119,7 @@ public final class CatalogCodec {
                     .setId(transaction.id())
                     .setCoordinatorId(transaction.coordinatorId())
                     .setPinnedSinceId(transaction.pinnedSinceId())
-                    .setStagedRestore(transaction.stagedRestore())
+                    .setStagedRestore(splitsStagedCommits(state) ? ByteString.EMPTY : transaction.stagedRestore())
                     .addAllStagedOutcomes(transaction.stagedOutcomes().values())
                     .setIsCompaction(transaction.isCompaction())
                     .addAllPinnedTableIds(transaction.pinnedTableIds());
@@ -132,6 +156,13 @@ public final class CatalogCodec {
             state.workers = state.workers.putWorker(CatalogMessages.toWorker(worker));
         }
         for (StoredCatalog.Transaction open : message.getTransactionsList()) {
+            if (state.transactions.open().containsKey(open.getId())) {
+                state.transactions = state.transactions.stageRestore(CatalogCommand.StageRestore.newBuilder()
+                        .setTransactionId(open.getId())
+                        .setFragment(open.getStagedRestore())
+                        .build());
+                continue;
+            }
             state.transactions = state.transactions.putTransaction(new OpenTransaction(
                     open.getId(),
                     open.getCoordinatorId(),

@@ -196,7 +196,8 @@ final class FragmentJob implements Job {
                     wasProbed = true;
                 }
                 output.describeOutput(taskIndex, task);
-                return statement.runTask(workerId, task.build());
+                FragmentTaskResult result = statement.runTask(workerId, task.build());
+                return output.receiveResult(taskIndex, result);
             });
         }
 
@@ -215,7 +216,7 @@ final class FragmentJob implements Job {
             output.acceptResult(taskIndex, workerId, result);
         }
 
-        /** Only a task that needs more targets ends without a result, and their number is bounded. */
+        /** Only a task that needs more targets or ordinals ends without a result, and their number is bounded. */
         @Override
         public boolean wasAssignmentOutdated() {
             return true;

@@ -17,6 +17,11 @@ interface FragmentOutput {
         Blocking.awaitOrCancel(job);
     }
 
+    /** Returns the part of {@code result} that may queue for {@link #acceptResult}. It is called on arrival, from any thread, and does not block. */
+    default FragmentTaskResult receiveResult(int taskIndex, FragmentTaskResult result) {
+        return result;
+    }
+
     /** Takes a result for a task that has none. */
     void acceptResult(int taskIndex, int workerId, FragmentTaskResult result);
 }

@@ -131,7 +131,9 @@ public final class FrameLoader implements AutoCloseable {
                 .addAllColumnTypes(Lists.transform(schema.getColumnTypes(), ColumnType::getCode))
                 .build());
         List<FragmentTaskResult> results = new ArrayList<>();
-        new Fragment(statement, template, input, new BlockOutputs(table, series, results::add)).runTasks();
+        try (BlockOutputs output = new BlockOutputs(table, series, results::add)) {
+            new Fragment(statement, template, input, output).runTasks();
+        }
         return results.getFirst();
     }
 

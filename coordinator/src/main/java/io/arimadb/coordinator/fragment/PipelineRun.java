@@ -138,8 +138,7 @@ public final class PipelineRun implements AutoCloseable {
             @Nullable UpsertEditor upsert,
             Predicate<ArimadbException> allowsFallback) {
         TableAppender table = new TableAppender(transaction, tableName, schema, upsert, reservationFactory);
-        FragmentOutput output = new BlockOutputs(table, table.createEmptySeries(), table::addResult);
-        try {
+        try (BlockOutputs output = new BlockOutputs(table, table.createEmptySeries(), table::addResult)) {
             new Fragment(statement, createTemplate(pipeline.splitFragments().getLast()), getLastInput(pipeline), output)
                     .runTasks();
         } catch (ArimadbException e) {

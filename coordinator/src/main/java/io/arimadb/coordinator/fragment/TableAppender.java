@@ -13,7 +13,6 @@ import io.arimadb.rpc.proto.FragmentTaskResult;
 import io.arimadb.rpc.proto.SeriesOrdinals;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
-import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyBounds;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -26,7 +25,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The blocks that workers write for one statement into one table. Only {@link #describeOutput} is thread-safe. */
+/** The blocks that workers write for one statement into one table. Only {@link #describeOutput} and the methods of memory are thread-safe. */
 final class TableAppender {
     /** A decoded id, apart from its characters, and its ordinal. */
     private static final long HEAP_BYTES_PER_ID = 80;
@@ -72,6 +71,10 @@ final class TableAppender {
         return template.toBuilder().addAllTargets(transaction.reserveBlocks(tableName, targetCount));
     }
 
+    MemoryBudget.Reservation openReservation(String purpose) {
+        return reservationFactory.apply(purpose);
+    }
+
     /** Returns a message without series, or null if the table has no series column. */
     @Nullable
     SeriesOrdinals createEmptySeries() {
@@ -84,18 +87,31 @@ final class TableAppender {
 
     /** Validates {@code ids}, which are encoded as in a {@link ColumnarFrame}, and adds those that are new to the table. */
     SeriesOrdinals findOrdinals(byte[] ids) {
-        ColumnType type = schema.getSeriesColumn().type();
         try (var reservation = reservationFactory.apply("the series of a block")) {
             // The caller holds other reservations, so it must not wait.
-            reservation.forceResize(HEAP_BYTES_PER_ID * ColumnarDecoder.countIds(ids, type) + 2L * ids.length);
-            return SeriesOrdinals.newBuilder()
-                    .setColumnIndex(schema.getSeriesColumnIndex())
-                    .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec()))
-                    .setIds(UnsafeByteOperations.unsafeWrap(ids))
-                    .addAllOrdinals(Ints.asList(
-                            transaction.createKeyEncoder(tableName).findOrdinals(ColumnarDecoder.decodeIds(ids, type))))
-                    .build();
+            reservation.forceResize(estimateWorkingBytes(ids));
+            return findReservedOrdinals(ids);
         }
+    }
+
+    /** Returns the heap of {@code ids} as strings, as arrays and in the dictionary. */
+    long estimateWorkingBytes(byte[] ids) {
+        return HEAP_BYTES_PER_ID
+                        * ColumnarDecoder.countIds(ids, schema.getSeriesColumn().type())
+                + 3L * ids.length;
+    }
+
+    /** As {@link #findOrdinals}, for a caller that has reserved {@link #estimateWorkingBytes}. */
+    SeriesOrdinals findReservedOrdinals(byte[] ids) {
+        RowBatch decodedIds =
+                ColumnarDecoder.decodeIds(ids, schema.getSeriesColumn().type());
+        return SeriesOrdinals.newBuilder()
+                .setColumnIndex(schema.getSeriesColumnIndex())
+                .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec()))
+                .setIds(UnsafeByteOperations.unsafeWrap(ids))
+                .addAllOrdinals(
+                        Ints.asList(transaction.createKeyEncoder(tableName).findOrdinals(decodedIds)))
+                .build();
     }
 
     /** Adds the blocks of a task to the transaction, or throws the violation that the task has found. */

@@ -74,6 +74,7 @@ final class BlockTransaction implements Transaction {
     private final IdleMemoryReclaimer.Timer idleTimer;
     private final Removals removals;
     private final TransactionMemory memory;
+    private final RestoredSeries restoredSeries;
     private final WriteContext context;
     private final UniqueKeys uniqueKeys;
 
@@ -90,6 +91,7 @@ final class BlockTransaction implements Transaction {
         this.user = user;
         idleTimer = tables.getReclaimer().createTimer(this::writeIdleBuffers);
         memory = new TransactionMemory(tables.getBudget(), user);
+        restoredSeries = new RestoredSeries(memory);
         transaction = new CatalogTransaction(catalog, () -> new ReplicaVerifier(catalog, client, policy));
         context = new WriteContext(catalog, client, policy, tables, user, transaction);
         buffers = new WriteBuffers(context, statements::add, this::checkUnusedKeys);
@@ -408,7 +410,10 @@ final class BlockTransaction implements Transaction {
             transaction.useSpares(tables.getSpares());
         }
         prepareCommit();
-        if (!statements.isEmpty() || transaction.findId().isPresent()) {
+        if (!restoredSeries.isEmpty()) {
+            buffers.removeAllTables();
+            committer.commitRestoredTables(statements, restoredSeries);
+        } else if (!statements.isEmpty() || transaction.findId().isPresent()) {
             committer.commitCheckedStatements(statements);
         }
         markClosed();
@@ -438,6 +443,10 @@ final class BlockTransaction implements Transaction {
         PendingRows pending = buffers.openRows(emptyTable);
         pending.markChecked(Privilege.INSERT);
         pending.disableKeyChecks();
+        // Before version 3, a snapshot has the staged ids in one field, which a coordinator holds twice to load it.
+        if (emptyTable.schema().hasSeriesColumn() && getClusterVersion().isAtLeast(ClusterVersion.THIRD)) {
+            restoredSeries.putSeries(emptyTable);
+        }
     }
 
     @Override
@@ -448,7 +457,8 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized void commitRestore(StoredCatalog backup) {
         prepareCommit();
-        committer.commitRestore(statements, backup);
+        buffers.removeAllTables();
+        committer.commitRestore(statements, restoredSeries, backup);
         markClosed();
     }
 
@@ -514,15 +524,32 @@ final class BlockTransaction implements Transaction {
     }
 
     private synchronized SeriesDictionary registerSeries(PendingRows pending, List<byte[]> encodedIds) {
-        SeriesDictionary series = pending.addSeries(encodedIds);
-        if (pending.getTable().id() == TableSnapshot.UNCOMMITTED_ID) {
-            memory.reserveSeries(buffers.getAllRows().stream()
-                    .map(PendingRows::getTable)
-                    .filter(table -> table.id() == TableSnapshot.UNCOMMITTED_ID)
-                    .mapToLong(table -> table.series().getHeapBytes())
-                    .sum());
+        if (pending.getTable().id() != TableSnapshot.UNCOMMITTED_ID) {
+            return pending.addSeries(encodedIds);
         }
+        if (restoredSeries.hasTable(pending.getTable().name())) {
+            SeriesDictionary series = pending.addSeries(encodedIds);
+            pending.markSeriesLogged();
+            restoredSeries.putSeries(pending.getTable());
+            return series;
+        }
+        // A refused statement may be repeated in this transaction, and would not reserve for ids that the table has
+        // kept.
+        memory.reserveSeries(sumNewSeriesBytes()
+                + encodedIds.stream()
+                        .mapToLong(id -> id.length + SeriesDictionary.MAX_OVERHEAD_BYTES_PER_ID)
+                        .sum());
+        SeriesDictionary series = pending.addSeries(encodedIds);
+        memory.reserveSeries(sumNewSeriesBytes());
         return series;
+    }
+
+    private long sumNewSeriesBytes() {
+        return buffers.getAllRows().stream()
+                .map(PendingRows::getTable)
+                .filter(table -> table.id() == TableSnapshot.UNCOMMITTED_ID)
+                .mapToLong(table -> table.series().getHeapBytes())
+                .sum();
     }
 
     private void checkUnusedKeys(TableSnapshot table, long[] keys) {

@@ -81,6 +81,11 @@ final class PendingRows {
         return series.addSeries(encodedIds);
     }
 
+    /** See {@link SeriesRegistrar#markSeriesLogged}. */
+    void markSeriesLogged() {
+        series.markSeriesLogged();
+    }
+
     long getBufferedBytes() {
         return buffer.getByteSize();
     }

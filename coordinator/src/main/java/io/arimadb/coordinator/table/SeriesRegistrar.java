@@ -83,6 +83,11 @@ final class SeriesRegistrar {
                         table, CatalogMessages.toMessage(table.series(), startOrdinal, loggedSeriesCount)));
     }
 
+    /** Leaves the series so far out of {@link #takeStatement}, because the caller logs them. */
+    void markSeriesLogged() {
+        loggedSeriesCount = table.series().size();
+    }
+
     private List<byte[]> findMissingIds(List<byte[]> encodedIds) {
         table = table.withSeries(findLatestSeries(catalog, table));
         return encodedIds.stream()

@@ -82,8 +82,12 @@ record TransactionCommitter(
         return observer;
     }
 
-    void commitRestore(List<TableStatement> statements, StoredCatalog backup) {
-        CatalogRestore.publishBackup(catalog, createCommand(statements).getCommitTransaction(), backup);
+    void commitRestore(List<TableStatement> statements, RestoredSeries series, StoredCatalog backup) {
+        CatalogRestore.publishBackup(catalog, stageSeries(statements, series), backup);
+    }
+
+    void commitRestoredTables(List<TableStatement> statements, RestoredSeries series) {
+        StagedCommits.executeCommit(catalog, stageSeries(statements, series));
     }
 
     /** Counts the rows that a committed DELETE has removed, unless they are those that it counted before. */
@@ -103,6 +107,16 @@ record TransactionCommitter(
                     "the DELETE has committed, but its row count is unknown: " + e.getMessage(),
                     e);
         }
+    }
+
+    /** Returns the part of the commit that remains to be staged. */
+    private CatalogCommand.CommitTransaction stageSeries(List<TableStatement> statements, RestoredSeries series) {
+        CatalogCommand.CommitTransaction commit = createCommand(statements).getCommitTransaction();
+        if (series.isEmpty()) {
+            return commit;
+        }
+        series.stageStatements(catalog, commit);
+        return commit.toBuilder().clearStatements().build();
     }
 
     private void executeCommit(CatalogCommand command, boolean isStaged) {

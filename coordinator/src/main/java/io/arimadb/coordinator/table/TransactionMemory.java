@@ -26,6 +26,7 @@ final class TransactionMemory implements AutoCloseable {
     private final MemoryBudget.Reservation statementBytes;
     private final MemoryBudget.Reservation copyBytes;
     private final MemoryBudget.Reservation seriesBytes;
+    private final MemoryBudget.Reservation restoredSeriesBytes;
     private final long maxShareBytes;
     private long copiedBytes;
 
@@ -33,6 +34,8 @@ final class TransactionMemory implements AutoCloseable {
         maxShareBytes = budget.getMaxShareBytes();
         statementBytes = budget.openReservation(user, "the statements of a transaction");
         seriesBytes = budget.openReservation(user, "the series of new tables");
+        // A share of its own leaves room for the restore's rows.
+        restoredSeriesBytes = budget.openReservation(user + " (restores)", "the series of restored tables");
         copyBytes = budget.openReservation(user, "the rows of savepoints");
     }
 
@@ -70,6 +73,24 @@ final class TransactionMemory implements AutoCloseable {
         }
     }
 
+    /**
+     * Reserves for one copy of the dictionaries of a restore, and the catalog's limit covers the other. They may take a whole share, which is that limit,
+     * so this waits for three quarters of a share at most. Only one restore at a time can have so much.
+     */
+    void reserveRestoredSeries(long dictionaryBytes) {
+        if (dictionaryBytes > maxShareBytes) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the series ids of the backup exceed the catalog's limit of %d MiB, a third of the coordinator's heap; give all coordinators a larger heap"
+                            .formatted(maxShareBytes >> 20));
+        }
+        if (dictionaryBytes > MAX_UNRESERVED_BYTES) {
+            long queuedBytes = Math.min(dictionaryBytes, maxShareBytes / 4 * 3);
+            restoredSeriesBytes.resize(Math.max(queuedBytes, restoredSeriesBytes.getByteCount()), MEMORY_TIMEOUT);
+            restoredSeriesBytes.forceResize(dictionaryBytes);
+        }
+    }
+
     /** Returns whether a savepoint may copy a buffer of {@code bufferBytes}. */
     boolean tryReserveCopy(long bufferBytes) {
         boolean isReserved = copyBytes.tryResizeOptional(estimateCopyBytes(copiedBytes + bufferBytes));
@@ -91,6 +112,7 @@ final class TransactionMemory implements AutoCloseable {
         statementBytes.close();
         copyBytes.close();
         seriesBytes.close();
+        restoredSeriesBytes.close();
     }
 
     /** A copy's arrays can be twice as large as its rows. */

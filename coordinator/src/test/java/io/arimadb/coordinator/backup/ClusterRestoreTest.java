@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.arimadb.coordinator.catalog.CatalogCodec;
+import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.OpenTransaction;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -32,8 +33,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterRestoreTest {
     /** The last one exceeds a batch. */
@@ -111,6 +115,65 @@ class ClusterRestoreTest {
             assertThat(table.series()).isEqualTo(expectedSeries);
             writer.append("t", rows.selectRows(new int[] {0}));
             assertThatThrownBy(writer::commit).hasMessageContaining("(meter, ts)=(30, %d)", 1L << 40);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seriesIdsAreReservedOnceAndStagedInFragments(boolean hasOnlyTables) throws IOException {
+        TableSchema schema = new TableSchema(
+                List.of(new Column("meter", ColumnType.TEXT), new Column("ts", ColumnType.BIGINT)),
+                1,
+                new PrimaryKey(0, TimeResolution.SECOND));
+        List<String> tableNames = List.of("first", "second");
+        List<String> ids = IntStream.range(0, 10_000)
+                .mapToObj(index -> "x".repeat(240) + index)
+                .toList();
+        ByteArrayOutputStream backup = new ByteArrayOutputStream();
+        SeriesDictionary expectedSeries;
+        try (InProcessCluster source = new InProcessCluster(directory.resolve("source"), 0, 1);
+                Transaction writer = source.begin();
+                Transaction reader = source.begin()) {
+            for (String tableName : tableNames) {
+                writer.createTable(tableName, schema);
+                var _ = writer.addSeries(tableName, ids);
+            }
+            writer.commit();
+            try (ReadView view = reader.openView()) {
+                expectedSeries = view.getSeries("first");
+                new ClusterBackup(
+                                view,
+                                UserIdentity.FIRST_ADMINISTRATOR,
+                                hasOnlyTables ? tableNames : List.of(),
+                                BackupBase.getDefaultInstance())
+                        .writeBackup(backup);
+            }
+        }
+        try (InProcessCluster target = new InProcessCluster(directory.resolve("target"), 0, 1);
+                Transaction transaction = target.begin()) {
+            // The remaining share holds one copy of the two dictionaries, and not three copies of one.
+            target.budget.chargeBytes(
+                    "other work", "a test", target.budget.getCapacityBytes() - 4 * expectedSeries.getHeapBytes());
+            List<CatalogState> states = new CopyOnWriteArrayList<>();
+            try (var _ = target.catalog.addChangeListener(states::add)) {
+                ClusterRestore restore =
+                        new ClusterRestore(new ByteArrayInputStream(backup.toByteArray()), transaction);
+                var _ = hasOnlyTables ? restore.restoreTables(_ -> {}) : restore.restoreBackup();
+            }
+
+            assertThat(target.catalog.read().getTables())
+                    .map(TableSnapshot::series)
+                    .containsExactly(expectedSeries, expectedSeries);
+            CatalogState staged = states.stream()
+                    .filter(state -> state.getTables().isEmpty())
+                    .toList()
+                    .getLast();
+            StoredCatalog snapshot = CatalogCodec.encodeState(staged);
+            assertThat(snapshot.getTransactionsList())
+                    .hasSizeGreaterThan(5)
+                    .allMatch(element -> element.getStagedRestore().size() <= CatalogRestore.FRAGMENT_BYTES);
+            assertThat(CatalogCodec.decodeState(snapshot).getOpenTransactions())
+                    .containsExactlyElementsOf(staged.getOpenTransactions());
         }
     }
 

@@ -5,19 +5,18 @@ import static io.arimadb.coordinator.table.TestTables.createRows;
 import static io.arimadb.coordinator.table.TestTables.createTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionMemoryTest {
     @AutoClose
@@ -51,15 +50,32 @@ class TransactionMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore holds three copies of its tables' series ids",
-            withExceptions = ArimadbException.class)
-    void seriesOfNewTablesMayTakeHalfOfAUsersShare() {
+    void restoredSeriesMayFillTheCatalogAndLeaveRoomForRows() {
         try (TransactionMemory memory = new TransactionMemory(cluster.budget, UserIdentity.FIRST_ADMINISTRATOR)) {
-            long dictionaryBytes = cluster.budget.getMaxShareBytes() / 2;
-            memory.reserveSeries(dictionaryBytes);
+            long dictionaryBytes = cluster.budget.getMaxShareBytes();
+            memory.reserveRestoredSeries(dictionaryBytes);
 
-            assertThat(getReservedBytes()).isGreaterThanOrEqualTo(dictionaryBytes);
+            assertThat(cluster.budget.getReservedBytes()).isGreaterThanOrEqualTo(dictionaryBytes);
+            assertThat(cluster.budget.getShareBytes(UserIdentity.FIRST_ADMINISTRATOR))
+                    .isGreaterThan(dictionaryBytes / 4);
+            assertFailure(ErrorCode.LIMIT_EXCEEDED, () -> memory.reserveRestoredSeries(dictionaryBytes + 1));
+        }
+    }
+
+    @Test
+    void newTableKeepsNoSeriesWithoutTheirMemory() {
+        List<Long> ids = LongStream.range(0, 1000).boxed().toList();
+        try (Transaction transaction = cluster.begin()) {
+            transaction.createTable("meters", KeyedTables.SCHEMA);
+            var _ = transaction.addSeries("meters", List.of());
+            try (var _ = cluster.budget.chargeBytes("other work", "a test", cluster.budget.getCapacityBytes())) {
+                // Ends the wait for memory at once.
+                Thread.currentThread().interrupt();
+                assertFailure(ErrorCode.QUERY_CANCELED, () -> transaction.addSeries("meters", ids));
+                var _ = Thread.interrupted();
+            }
+
+            assertThat(transaction.addSeries("meters", List.of()).size()).isZero();
         }
     }
 

@@ -22,7 +22,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Many sessions of several users draw statements of every kind on small heaps. No process may exit or hold heap outside its budget, and a statement may
- * fail only with an error that names a limit or a conflict. The system properties below give longer runs; see docs/limits.md.
+ * fail only with an error that names a limit or a conflict. Every kind must succeed at least once. The system properties below give longer runs; see docs/limits.md.
  */
 @Tag("process")
 class HeapStressTest {
@@ -47,8 +49,15 @@ class HeapStressTest {
     /** Most sessions run the same statement for this long, since its memory then peaks in all at once. It is also their timeout. */
     private static final Duration ROUND_DURATION = Duration.ofMillis(SERIES_COUNT < 50_000 ? 1500 : 8000);
 
-    /** Timeouts, limits, conflicts, and series that do not suit the statement. */
-    private static final Set<String> EXPECTED_STATES = Set.of("57014", "53200", "54000", "40001", "22000");
+    /** The timeout, and the refusals of docs/limits.md. No session commits, so none conflicts. */
+    private static final Pattern DOCUMENTED_REFUSAL = Pattern.compile(String.join(
+            "|",
+            "57014 .*statement timeout",
+            "(53200|54000) .* of the memory budget of \\d+ MiB",
+            "(53200|54000) .* over the limit of \\d+ MiB"));
+
+    /** Every statement suits this table. */
+    private static final String REGULAR_TABLE = "long_ids";
 
     /** {@code {table}} is any of {@link #TABLES}, {@code {series}} is one of its ids, and {@code {n}} is below 100. Each runs in a transaction that is rolled back. */
     private static final List<String> TEMPLATES = List.of(
@@ -71,7 +80,7 @@ class HeapStressTest {
             "DELETE FROM {table} WHERE ts % 3600 = 0",
             "DELETE FROM {table} WHERE value > 10",
             "SELECT * FROM arima_gaps('{table}', 'value')",
-            "SELECT * FROM arima_acf('{table}', 'value', series_ids => ARRAY['{series}'])",
+            "SELECT * FROM arima_acf('{table}', 'value', max_lag => 4, series_ids => ARRAY['{series}'])",
             "SELECT * FROM arima_acf('{table}', 'value', series_mode => 'concatenate', time_from => {n})",
             "SELECT * FROM arima_fit('{table}', 'value', '(0..2,0,0..1)', series_ids => ARRAY['{series}'])",
             "SELECT * FROM arima_fit('{table}', 'value', '(1..2,0,0)', series_mode => 'concatenate', time_from => {n})",
@@ -87,7 +96,7 @@ class HeapStressTest {
             "SELECT * FROM arima_anomalies_each('{table}_models', 0.5)",
             "SELECT * FROM arima_forecast({fit}, 1 + 1000 * {n}, from_newest_rows => true)",
             "SELECT * FROM arima_backtest({fit}, 2, 2)",
-            "SELECT * FROM arima_ljung_box({fit})",
+            "SELECT * FROM arima_ljung_box({fit}, max_lag => 4)",
             "SELECT * FROM arima_ljung_box({merged_fit})",
             "SELECT * FROM arima_fill({fit})",
             "SELECT * FROM arima_anomalies({fit})",
@@ -120,11 +129,19 @@ class HeapStressTest {
                     20));
 
     private final Multiset<String> outcomeStates = ConcurrentHashMultiset.create();
+    private final Set<String> succeededTemplates = ConcurrentHashMap.newKeySet();
     private final Set<String> unexpectedErrors = new ConcurrentSkipListSet<>();
 
     /** {@code idExpression} and {@code stepExpression} give a row's series and half hour from {@code i} and {@code j}. */
     private record Table(
             String name, String idType, String idExpression, String stepExpression, int outerCount, int innerCount) {}
+
+    /** {@code sql} is {@code template} for one table. */
+    private record Workload(String template, String tableName, String sql) {
+        String formatSql(int parameter, int sessionIndex) {
+            return sql.replace("{n}", Integer.toString(parameter)).replace("{session}", Integer.toString(sessionIndex));
+        }
+    }
 
     @Test
     void concurrentStatementsStayWithinTheBudget() throws SQLException {
@@ -136,13 +153,17 @@ class HeapStressTest {
         };
         try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 2, 2, null, 1 << 20), settings);
                 HeapAuditor auditor = new HeapAuditor(cluster)) {
-            List<String> statements = createStatements(cluster);
+            List<Workload> statements = createStatements(cluster);
             Collections.shuffle(statements, new Random(SEED));
             long startNanos = System.nanoTime();
 
             var _ = TaskGroup.mapConcurrently(
-                    IntStream.range(0, SESSION_COUNT).boxed().toList(),
-                    index -> runSession(cluster, index, statements, startNanos));
+                    IntStream.rangeClosed(0, SESSION_COUNT).boxed().toList(),
+                    index -> index < SESSION_COUNT
+                            ? runSession(cluster, index, statements, startNanos)
+                            : runUnsuccessfulTemplates(cluster, statements));
+            // Alone, no statement has a reason to be refused.
+            var _ = runUnsuccessfulTemplates(cluster, statements);
 
             LOGGER.info("Seed {} had the outcomes {}", SEED, outcomeStates);
             assertThat(Iterables.concat(cluster.getCoordinators(), cluster.getWorkers()))
@@ -150,13 +171,13 @@ class HeapStressTest {
                     .allMatch(ProcessNode::isRunning);
             assertThat(auditor.getViolations()).as("seed %d", SEED).isEmpty();
             assertThat(unexpectedErrors).as("seed %d", SEED).isEmpty();
-            assertThat(outcomeStates).contains("00000");
+            assertThat(succeededTemplates).as("seed %d", SEED).containsAll(TEMPLATES);
         }
     }
 
     /** Creates the users, the tables and their models, and returns each template for each table. */
-    private static List<String> createStatements(ProcessCluster cluster) throws SQLException {
-        List<String> statements = new ArrayList<>();
+    private static List<Workload> createStatements(ProcessCluster cluster) throws SQLException {
+        List<Workload> statements = new ArrayList<>();
         try (Connection connection = cluster.connect();
                 Statement statement = connection.createStatement()) {
             for (int index = 0; index < USER_COUNT; index++) {
@@ -184,10 +205,13 @@ class HeapStressTest {
                         "SELECT * FROM arima_fit_each(%s, output_table => '%s_models')".formatted(options, table.name));
                 String fitId = queryFitId(statement, options + ", series_ids => ARRAY['1']");
                 String mergedFitId = queryFitId(statement, options + ", series_mode => 'concatenate'");
-                TEMPLATES.forEach(template -> statements.add(template.replace("{table}", table.name)
-                        .replace("{series}", "1")
-                        .replace("{fit}", fitId)
-                        .replace("{merged_fit}", mergedFitId)));
+                TEMPLATES.forEach(template -> statements.add(new Workload(
+                        template,
+                        table.name,
+                        template.replace("{table}", table.name)
+                                .replace("{series}", "1")
+                                .replace("{fit}", fitId)
+                                .replace("{merged_fit}", mergedFitId))));
             }
         }
         return statements;
@@ -203,7 +227,7 @@ class HeapStressTest {
     }
 
     /** Returns the number of its statements. */
-    private int runSession(ProcessCluster cluster, int sessionIndex, List<String> statements, long startNanos) {
+    private int runSession(ProcessCluster cluster, int sessionIndex, List<Workload> statements, long startNanos) {
         Random random = new Random(SEED * SESSION_COUNT + sessionIndex);
         int statementCount = 0;
         try (Connection connection = cluster.connect("user" + sessionIndex % USER_COUNT, PASSWORD);
@@ -215,14 +239,13 @@ class HeapStressTest {
                     elapsedNanos < DURATION.toNanos();
                     elapsedNanos = System.nanoTime() - startNanos) {
                 int roundIndex = (int) (elapsedNanos / ROUND_DURATION.toNanos());
-                String sql = statements
-                        .get(
-                                random.nextInt(4) == 0
-                                        ? random.nextInt(statements.size())
-                                        : roundIndex % statements.size())
-                        .replace("{n}", Integer.toString(random.nextInt(100)))
-                        .replace("{session}", Integer.toString(sessionIndex));
-                runStatement(statement, sql, random.nextInt(300_000));
+                Workload workload = statements.get(
+                        random.nextInt(4) == 0 ? random.nextInt(statements.size()) : roundIndex % statements.size());
+                runStatement(
+                        statement,
+                        workload.template,
+                        workload.formatSql(random.nextInt(100), sessionIndex),
+                        random.nextInt(300_000));
                 connection.rollback();
                 statementCount++;
             }
@@ -232,8 +255,28 @@ class HeapStressTest {
         return statementCount;
     }
 
+    /** Runs each template that has not succeeded yet once, without a timeout, and returns their number. */
+    private int runUnsuccessfulTemplates(ProcessCluster cluster, List<Workload> statements) {
+        int statementCount = 0;
+        try (Connection connection = cluster.connect();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.setFetchSize(10_000);
+            for (Workload workload : statements) {
+                if (workload.tableName.equals(REGULAR_TABLE) && !succeededTemplates.contains(workload.template)) {
+                    runStatement(statement, workload.template, workload.formatSql(1, SESSION_COUNT), 10_000);
+                    connection.rollback();
+                    statementCount++;
+                }
+            }
+        } catch (SQLException e) {
+            unexpectedErrors.add("a session has ended: " + e.getMessage());
+        }
+        return statementCount;
+    }
+
     /** Reads at most {@code maxRowCount} rows of the result. */
-    private void runStatement(Statement statement, String sql, int maxRowCount) {
+    private void runStatement(Statement statement, String template, String sql, int maxRowCount) {
         try {
             if (statement.execute(sql)) {
                 try (ResultSet result = statement.getResultSet()) {
@@ -244,10 +287,13 @@ class HeapStressTest {
                 }
             }
             outcomeStates.add("00000");
+            succeededTemplates.add(template);
         } catch (SQLException e) {
             outcomeStates.add(String.valueOf(e.getSQLState()));
             LOGGER.info("{} failed with {}: {}", sql, e.getSQLState(), e.getMessage());
-            if (!EXPECTED_STATES.contains(String.valueOf(e.getSQLState()))) {
+            if (!DOCUMENTED_REFUSAL
+                    .matcher(e.getSQLState() + " " + e.getMessage())
+                    .lookingAt()) {
                 unexpectedErrors.add(
                         "%s: %s %s".formatted(sql.replaceAll("\\d+", "N"), e.getSQLState(), e.getMessage()));
             }

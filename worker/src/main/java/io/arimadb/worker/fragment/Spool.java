@@ -3,21 +3,19 @@ package io.arimadb.worker.fragment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.hash.Hashing;
 import com.google.common.io.Closeables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.fragment.SpoolReader;
 import io.arimadb.rpc.proto.ReadSpoolRequest;
-import io.arimadb.storage.CorruptDataException;
+import io.arimadb.storage.SpillFiles;
 import io.arimadb.worker.block.BlockStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +24,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -79,8 +76,8 @@ final class Spool implements AutoCloseable {
         List<Extent> extents = new ArrayList<>();
         for (Map.Entry<Integer, byte[]> frame : frames) {
             byte[] bytes = frame.getValue();
-            extents.add(
-                    new Extent(frame.getKey(), position + data.position(), bytes.length, computeChecksum(bytes), null));
+            extents.add(new Extent(
+                    frame.getKey(), position + data.position(), bytes.length, SpillFiles.computeChecksum(bytes), null));
             data.put(bytes);
         }
         try {
@@ -169,12 +166,7 @@ final class Spool implements AutoCloseable {
         checkOpen();
         FileChannel channel = file;
         if (channel == null) {
-            channel = FileChannel.open(
-                    directory.resolve("spool-" + UUID.randomUUID()),
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE);
+            channel = SpillFiles.createFile(directory, "spool-");
             file = channel;
         }
         return channel;
@@ -190,20 +182,11 @@ final class Spool implements AutoCloseable {
         if (extent.frame() != null) {
             return extent.frame();
         }
-        FileChannel channel = requireNonNull(file);
-        ByteBuffer bytes = ByteBuffer.allocate(extent.byteCount());
         try {
-            while (bytes.hasRemaining() && channel.read(bytes, extent.position() + bytes.position()) >= 0) {}
+            return SpillFiles.readRange(
+                    requireNonNull(file), extent.position(), extent.byteCount(), extent.checksum(), "a spool");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (computeChecksum(bytes.array()) != extent.checksum()) {
-            throw new CorruptDataException("a spool is corrupt at offset " + extent.position());
-        }
-        return bytes.array();
-    }
-
-    private static int computeChecksum(byte[] bytes) {
-        return Hashing.crc32c().hashBytes(bytes).asInt();
     }
 }
