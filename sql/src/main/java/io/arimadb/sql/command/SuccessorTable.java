@@ -4,6 +4,7 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.table.KeySelection;
@@ -11,24 +12,31 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The uncommitted copy, with more columns, by which ADD COLUMN replaces a table. The commit conflicts with any write after the snapshot that the copy has, so the
- * times that change during one round of copying are copied again in the next, until a round finds no change. Not thread-safe.
+ * rows that change during one round of copying are copied again in the next, until a round finds no change. Not thread-safe.
  */
 final class SuccessorTable {
     private static final int MAX_COPIED_ID_COUNT = 1 << 16;
     private static final int MAX_ROUND_COUNT = 100;
 
-    /** The rounds end once they have copied as many rows as the table had, or this many if it had fewer. */
+    /** Each range is a statement of the commit. */
+    private static final int MAX_EXACT_RANGE_COUNT = 64;
+
+    /** The rounds end once they have written as many rows as the table had, or this many if it had fewer. */
     private static final long MIN_ROW_BUDGET = 1 << 20;
 
     private final Transaction transaction;
@@ -82,7 +90,7 @@ final class SuccessorTable {
 
     /** Brings the copy to the held snapshot, and returns whether it has replaced the table. */
     private boolean runRound(boolean isLastRound) {
-        List<TimeRange> times;
+        boolean hasChanged;
         try (ReadView view = transaction.openView()) {
             var _ = view.getCatalogState()
                     .findTable(source.name())
@@ -90,29 +98,58 @@ final class SuccessorTable {
                     .orElseThrow(() -> TableStatements.createDropError(source.name()));
             // This confirms and pins the table.
             var _ = view.getTable(source.name());
-            TableSnapshot latest = view.getCatalogState().getTable(source.name());
-            times = latest.listTimesChangedSince(source.version());
-            source = latest;
-            if (!times.isEmpty()) {
+            long copiedVersion = source.version();
+            source = view.getCatalogState().getTable(source.name());
+            hasChanged = source.version() != copiedVersion;
+            if (hasChanged) {
+                Set<BlockId> oldBlockIds =
+                        view.getCatalogState().getTable(name).blocksById().keySet();
                 copySeries(view.getSeries(source.name()));
-                copyTimes(view, times);
+                copyRows(view, deleteChangedRows(copiedVersion));
+                rowBudget -= countNewRows(oldBlockIds);
             }
         }
-        if (times.isEmpty() || isLastRound || rowBudget < 0) {
+        if (!hasChanged || isLastRound || rowBudget < 0) {
             transaction.replaceTable(source.name(), name);
             return true;
         }
-        // Opening a view writes the buffered rows, which would otherwise delay the commit after the next snapshot.
-        transaction.openView().close();
         return false;
     }
 
-    private void copyTimes(ReadView view, List<TimeRange> times) {
-        KeySelection selection = KeySelection.selectTimes(source.schema(), times);
+    /**
+     * Deletes from the copy a superset of the rows that have changed after {@code copiedVersion}, and returns their selection. A range of keys that spans series
+     * has all times of their partition, so such changes are selected by time.
+     */
+    private KeySelection deleteChangedRows(long copiedVersion) {
+        KeyCodec codec = schema.getKeyCodec();
+        KeyRangeSet keys = source.getRangesChangedSince(copiedVersion);
+        if (keys.ranges().size() <= MAX_EXACT_RANGE_COUNT
+                && keys.ranges().stream().noneMatch(range -> codec.crossesSeries(range.firstKey(), range.lastKey()))) {
+            var _ = transaction.deleteRanges(name, keys);
+            return new KeySelection(keys, List.of());
+        }
+        List<TimeRange> times = source.listTimesChangedSince(copiedVersion);
+        var _ = transaction.deleteTimes(name, times);
+        return KeySelection.selectTimes(source.schema(), times);
+    }
+
+    /**
+     * Counts the rows of the copy's other blocks than {@code oldBlockIds}, which include those that a deletion has rewritten. Opening the view also writes the
+     * buffered rows, which would otherwise delay the commit after the next snapshot.
+     */
+    private long countNewRows(Set<BlockId> oldBlockIds) {
+        try (ReadView view = transaction.openView()) {
+            return view.getCatalogState().getTable(name).getBlocks().stream()
+                    .filter(block -> !oldBlockIds.contains(block.id()))
+                    .mapToLong(BlockEntry::rowCount)
+                    .sum();
+        }
+    }
+
+    private void copyRows(ReadView view, KeySelection selection) {
         if (selection.keys().isEmpty()) {
             return;
         }
-        var _ = transaction.deleteTimes(name, times);
         try (RowCursor cursor = view.scanRows(new ScanRequest(
                 source.name(),
                 source.schema().listColumnIndexes(),
@@ -123,7 +160,6 @@ final class SuccessorTable {
             for (RowBatch rows = cursor.readBatch(); rows != null; rows = cursor.readBatch()) {
                 Blocking.checkInterrupted();
                 transaction.append(name, rows.appendColumns(createNulls(rows.getRowCount())));
-                rowBudget -= rows.getRowCount();
             }
         }
         transaction.checkKeys(name);

@@ -45,6 +45,24 @@ class SuccessorTableTest extends SqlTestBase {
     }
 
     @Test
+    void copiesNoOtherSeriesForTheUpdateOfOneRow() throws SQLException {
+        createTable(", PRIMARY KEY (meter, ts)");
+        try (Transaction transaction = beginTransaction()) {
+            SuccessorTable successor = copyTable(transaction, NOTE);
+            execute("UPDATE t SET v = -1 WHERE meter = 'm1' AND ts = '2024-01-02'");
+
+            successor.catchUpAndReplace();
+
+            try (ReadView view = transaction.openView()) {
+                assertThat(view.getCatalogState().getTable("t").sumStoredRows()).isEqualTo(91);
+            }
+            transaction.commit();
+        }
+
+        assertThat(queryRows("SELECT count(*), min(v) FROM t")).containsExactly("90|-1");
+    }
+
+    @Test
     void refusesAnotherTableOfTheSameName() throws SQLException {
         createTable("");
         try (Transaction transaction = beginTransaction()) {
