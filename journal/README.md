@@ -78,6 +78,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [The driver at 50,000 chunks, and the queue of scans](scan-queue.md)
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
 - [The limits at full size](limits-at-full-size.md)
+- [The final checks of release 0.7.0](final-checks.md)
 - [From 100 to 1,000 machines](scaling.md)
 - [Where the time goes](where-the-time-goes.md)
 - [One run on 500 machines](large-cluster.md)

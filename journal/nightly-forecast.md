@@ -40,6 +40,9 @@ three waited for the second scan, three for a task's result, and five computed: 
 In those dumps only one or two fetches were in flight: the other 62 had finished, and waited behind one slow call. The window of a scan is therefore measured in pages instead of blocks, and holds up to 512 small ones
 (`TableReaderTest.slowCallDoesNotStopThePrefetchOfManySmallBlocks`). Dropping the first scan was rejected. It would pin tables of regressors in the middle of a cursor, where the transaction may have changed them.
 
+**The deeper window showed no gain:** the same statement took 41 s on other hosts, right after the fits and the searches beside them. Repeated five minutes later it took 20.6 s, with compiled code and probably with the table of models compacted.
+The goal is missed in both. Neither run was profiled, and the earlier code was not timed a second time.
+
 ## Measurements
 
 Three successive runs, before the last three changes, on six one-core workers of one machine, whose load was four to five times its cores. It has neither the round trips nor the placement of a cluster. The sums of the forecasts were equal.
