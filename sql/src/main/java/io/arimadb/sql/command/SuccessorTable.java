@@ -4,7 +4,6 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
-import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.table.KeySelection;
@@ -12,7 +11,6 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
-import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyCodec;
@@ -23,7 +21,6 @@ import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The uncommitted copy, with more columns, by which ADD COLUMN replaces a table. The commit conflicts with any write after the snapshot that the copy has, so the
@@ -34,10 +31,10 @@ final class SuccessorTable {
     private static final int MAX_ROUND_COUNT = 100;
 
     /** Each range is a statement of the commit. */
-    private static final int MAX_EXACT_RANGE_COUNT = 64;
+    private static final int MAX_KEY_RANGE_COUNT = 64;
 
-    /** The rounds end once they have written as many rows as the table had, or this many if it had fewer. */
-    private static final long MIN_ROW_BUDGET = 1 << 20;
+    /** Together, the rounds may copy a quarter of the table's rows again, or this many if that is more. */
+    private static final long MIN_ROW_BUDGET = 1 << 18;
 
     private final Transaction transaction;
     private final String name;
@@ -49,13 +46,16 @@ final class SuccessorTable {
     private int seriesCount;
     private long rowBudget;
 
+    /** A deletion by time takes up to one tombstone for each row. At twice this many, it would rewrite the rows between them. */
+    private long tombstoneBudget = 1 << 17;
+
     /** {@code transaction} has created the table {@code name}. The caller fills it with the rows of {@code source}. */
     SuccessorTable(Transaction transaction, TableSnapshot source, String name, TableSchema schema) {
         this.transaction = transaction;
         this.source = source;
         this.name = name;
         this.schema = schema;
-        rowBudget = Math.max(MIN_ROW_BUDGET, source.sumStoredRows());
+        rowBudget = Math.max(MIN_ROW_BUDGET, source.sumStoredRows() / 4);
     }
 
     /** Adds the series that the copy lacks, in order. The source's change log, which the copy inherits, has keys with these ordinals. */
@@ -102,48 +102,55 @@ final class SuccessorTable {
             source = view.getCatalogState().getTable(source.name());
             hasChanged = source.version() != copiedVersion;
             if (hasChanged) {
-                Set<BlockId> oldBlockIds =
-                        view.getCatalogState().getTable(name).blocksById().keySet();
                 copySeries(view.getSeries(source.name()));
-                copyRows(view, deleteChangedRows(copiedVersion));
-                rowBudget -= countNewRows(oldBlockIds);
+                copyRows(view, deleteChangedRows(view, copiedVersion));
             }
         }
-        if (!hasChanged || isLastRound || rowBudget < 0) {
+        if (!hasChanged || isLastRound) {
             transaction.replaceTable(source.name(), name);
             return true;
         }
+        // Opening a view writes the buffered rows, which would otherwise delay the commit after the next snapshot.
+        transaction.openView().close();
         return false;
     }
 
     /**
      * Deletes from the copy a superset of the rows that have changed after {@code copiedVersion}, and returns their selection. A range of keys that spans series
-     * has all times of their partition, so such changes are selected by time.
+     * has all times of their partition, so a selection by time can be smaller.
      */
-    private KeySelection deleteChangedRows(long copiedVersion) {
+    private KeySelection deleteChangedRows(ReadView view, long copiedVersion) {
         KeyCodec codec = schema.getKeyCodec();
-        KeyRangeSet keys = source.getRangesChangedSince(copiedVersion);
-        if (keys.ranges().size() <= MAX_EXACT_RANGE_COUNT
-                && keys.ranges().stream().noneMatch(range -> codec.crossesSeries(range.firstKey(), range.lastKey()))) {
-            var _ = transaction.deleteRanges(name, keys);
-            return new KeySelection(keys, List.of());
+        KeyRangeSet keys = source.getRangesChangedSince(copiedVersion).coarsen(MAX_KEY_RANGE_COUNT);
+        KeySelection keySelection = new KeySelection(keys, List.of());
+        long keyRowCount = countRows(view, source.name(), keySelection);
+        if (keys.ranges().stream().anyMatch(range -> codec.crossesSeries(range.firstKey(), range.lastKey()))) {
+            List<TimeRange> times = source.listTimesChangedSince(copiedVersion);
+            KeySelection timeSelection = KeySelection.selectTimes(source.schema(), times);
+            long timeRowCount = countRows(view, source.name(), timeSelection);
+            if (timeRowCount < keyRowCount && countRows(view, name, timeSelection) <= tombstoneBudget) {
+                chargeRows(timeRowCount);
+                tombstoneBudget -= transaction.deleteTimes(name, times);
+                return timeSelection;
+            }
         }
-        List<TimeRange> times = source.listTimesChangedSince(copiedVersion);
-        var _ = transaction.deleteTimes(name, times);
-        return KeySelection.selectTimes(source.schema(), times);
+        chargeRows(keyRowCount);
+        var _ = transaction.deleteRanges(name, keys);
+        return keySelection;
     }
 
-    /**
-     * Counts the rows of the copy's other blocks than {@code oldBlockIds}, which include those that a deletion has rewritten. Opening the view also writes the
-     * buffered rows, which would otherwise delay the commit after the next snapshot.
-     */
-    private long countNewRows(Set<BlockId> oldBlockIds) {
-        try (ReadView view = transaction.openView()) {
-            return view.getCatalogState().getTable(name).getBlocks().stream()
-                    .filter(block -> !oldBlockIds.contains(block.id()))
-                    .mapToLong(BlockEntry::rowCount)
-                    .sum();
+    private void chargeRows(long rowCount) {
+        rowBudget -= rowCount;
+        if (rowBudget < 0) {
+            throw TableStatements.createConflictError(source.name());
         }
+    }
+
+    private static long countRows(ReadView view, String tableName, KeySelection selection) {
+        return selection.keys().isEmpty()
+                ? 0
+                : view.aggregateRows(tableName, selection.keys(), selection.filters(), List.of())
+                        .rowCount();
     }
 
     private void copyRows(ReadView view, KeySelection selection) {

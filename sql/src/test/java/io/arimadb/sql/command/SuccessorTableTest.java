@@ -63,6 +63,33 @@ class SuccessorTableTest extends SqlTestBase {
     }
 
     @Test
+    void copiesOnlyTheNewTimeOfManySeries() throws SQLException {
+        execute("CREATE TABLE t (" + COLUMNS + ", PRIMARY KEY (meter, ts))");
+        String insert =
+                "INSERT INTO t SELECT 'm' || i, timestamp '2024-01-01 00:%s', i FROM generate_series(1, 3000) i";
+        execute(insert.formatted("00"));
+
+        checkCatchUp(insert.formatted("30"));
+
+        try (Transaction transaction = beginTransaction();
+                ReadView view = transaction.openView()) {
+            assertThat(view.getCatalogState().getTable("t").sumStoredRows()).isEqualTo(6000);
+        }
+    }
+
+    @Test
+    void refusesToCopyManyRowsAgain() throws SQLException {
+        createTable("");
+        try (Transaction transaction = beginTransaction()) {
+            SuccessorTable successor = copyTable(transaction, NOTE);
+            execute(
+                    "INSERT INTO t (ts) SELECT timestamp '2025-01-01' + i * interval '1 s' FROM generate_series(0, 1 << 18) i");
+
+            assertThatThrownBy(successor::catchUpAndReplace).hasMessageContaining("a concurrent transaction wrote");
+        }
+    }
+
+    @Test
     void refusesAnotherTableOfTheSameName() throws SQLException {
         createTable("");
         try (Transaction transaction = beginTransaction()) {
