@@ -15,7 +15,7 @@ The first round that finds no change replaces the table, and so does the hundred
 
 The table is of a first version, which always copied by time. A model that tested it found that single-row UPDATEs of a table of 100,000 series filled the disk, which discarded restore points: deleting a time from all
 series rewrote the copy once its tombstones were many. Counting the written rows after each round still reached 5.8 times the table. A round now counts its rows first, never deletes so many by time that they
-cause a rewrite, and fails with `40001` rather than exceed a quarter of the table in all.
+cause a rewrite, and fails with `40001` rather than exceed a quarter of the table in all. That version succeeded in 29 of 36 statements beside writers that paused for 0 to 0.3 s, on an overloaded machine.
 
 **Cost.** The rounds write up to a quarter of the table's rows again, or 262,144. Without a writer, one more read of the catalog. Beside a writer that never pauses, the statement fails after up to 10 s instead of at once. The changed rows pass through the coordinator.
 
