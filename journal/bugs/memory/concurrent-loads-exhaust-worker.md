@@ -44,4 +44,5 @@ after a warm-up, with `fsync`). One of 81 KB took 12 to 15 ms and 10 to 14 ms. W
 **Unconfirmed guess.** In each of those two runs one worker logged gRPC's `Stream closed before write could take place`, which a call gives that is canceled while its response is written. The sender then canceled its call
 once the block was durable, and was changed to wait for the call's end. The warning recurred after that, and 2,000 writes gave none with either version, so another canceled call is the likely cause.
 
-**Not bounded.** Blocks under 32 KiB, other than by their senders' sessions and the limit on abandoned writes.
+**Not bounded.** Blocks under 32 KiB, other than by their senders' sessions and the limit on abandoned writes. An attempt to exploit that failed: 900 sessions on three coordinators each flushed a row of 30 KB
+to one worker with a heap of 64 MiB, which was paused for 3, 8 and 20 s, and it survived.

@@ -11,7 +11,6 @@ import io.arimadb.rpc.proto.RegressorTableMessage;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesServiceGrpc.SeriesServiceFutureStub;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -22,13 +21,12 @@ public final class RegressorBroadcast {
     /** The serialized request, the same after encryption, and a hedge. */
     private static final int BYTES_PER_TABLE_BYTE = 3;
 
-    private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
-
     private final MemoryBudget budget;
     private final Object user;
     private final SeriesBatchRequest tableRequest;
     private final long requestBytes;
     private final Semaphore sendPermits;
+    private final Semaphore chargedSendPermit = new Semaphore(1, true);
     private final Map<Integer, Memo<SeriesBatchResponse>> receiptsByWorker = new ConcurrentHashMap<>();
 
     RegressorBroadcast(RegressorTableMessage table, MemoryBudget budget, Object user) {
@@ -48,11 +46,20 @@ public final class RegressorBroadcast {
         sendPermits = new Semaphore(Math.clamp(budget.getMaxStepBytes() / requestBytes, 1, Integer.MAX_VALUE));
     }
 
-    /** Runs {@code action}, which sends one request with the table, once the memory of that is reserved. */
+    /**
+     * Runs {@code action}, which sends one request with the table. The operation's reservation for reading the table can fill its user's share, so waiting might never end.
+     * That reservation has room for one request, so without a share they are charged and sent in turn.
+     */
     <T> T callWithRequestMemory(Supplier<T> action) {
         return Blocking.callWithPermit(sendPermits, () -> {
-            try (var _ = budget.reserveBytes(user, "sending a regressor table", requestBytes, MEMORY_TIMEOUT)) {
-                return action.get();
+            try (MemoryBudget.Reservation reservation = budget.openReservation(user, "sending a regressor table")) {
+                if (reservation.tryResizeInShare(requestBytes)) {
+                    return action.get();
+                }
+                return Blocking.callWithPermit(chargedSendPermit, () -> {
+                    reservation.forceResize(requestBytes);
+                    return action.get();
+                });
             }
         });
     }

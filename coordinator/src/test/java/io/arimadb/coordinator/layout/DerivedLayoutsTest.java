@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DerivedLayoutsTest {
     private static final int SERIES_COUNT = 5000;
@@ -78,6 +79,25 @@ class DerivedLayoutsTest {
             assertThat(budget.getReservedBytes()).isEqualTo(layoutBytes);
             layoutReservation.close();
             Blocking.await(wholeShare).close();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/memory/queued-layouts-stall-searches.md",
+            withExceptions = AssertionError.class)
+    void planWaitsWhileQueuedLayoutsHoldTheRoomOfOpenSeries(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            KeyedTables.appendMeters(cluster, "t", 0, SERIES_COUNT);
+            MemoryBudget budget = new MemoryBudget(24 * MIB);
+            MemoryBudget.Reservation queuedLayouts = budget.chargeBytes("(queued layouts)", "a test", 6 * MIB);
+            Future<DerivedLayout> layout =
+                    Futures.submit(() -> planLayout(cluster, budget), Thread::startVirtualThread);
+            InProcessCluster.waitUntil(() -> budget.getWaitingCount() > 0 || layout.isDone());
+
+            assertThat(layout).isNotDone();
+            queuedLayouts.close();
+            assertThat(Blocking.await(layout).intervals()).isNotEmpty();
         }
     }
 
