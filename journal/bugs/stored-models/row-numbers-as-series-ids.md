@@ -6,6 +6,8 @@ A tester of the clients copied a table of models with pandas' `to_sql`, which pu
 
 **Fix.** A model whose first column differs from its `series_id` is refused. Taking `series_id` instead would silently change a table that applies a model to another series on purpose, and refusing every later `series_id` would break joins in which the two agree.
 
-**Cost.** Such a deliberate table must omit `series_id`.
+A second tester did the same with MADlib's grouped models, whose id has the name of the source's series column, so that name counts too. An equal floating-point id had been refused.
+
+**Cost.** Such a deliberate table must omit the later column. Each scan reads the first model once more.
 
 Test: `SeriesStreamTest.modelsAreRefusedIfTheirFirstColumnContradictsTheirIds`.

@@ -76,21 +76,34 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
         return scanModels(
                 table.blockCount() > ScanRequest.MAX_PREFETCHED_BLOCK_COUNT
                         ? ScanRequest.RowOrder.SHUFFLED
-                        : ScanRequest.RowOrder.ASCENDING);
+                        : ScanRequest.RowOrder.ASCENDING,
+                findNamedIdIndex());
+    }
+
+    /** Returns the first column with the name that {@code arima_fit_each} or the source table gives the ids, or else 0. */
+    private int findNamedIdIndex() {
+        String sourceIdName = findSourceName()
+                .flatMap(view::findUnconfirmedTable)
+                .map(TableSnapshot::schema)
+                .filter(TableSchema::hasSeriesColumn)
+                .map(schema -> schema.getSeriesColumn().name())
+                .orElse(SeriesIds.COLUMN_NAME);
+        return Math.max(
+                0,
+                Iterables.indexOf(
+                        table.schema().columns(),
+                        column -> column.name().equals(SeriesIds.COLUMN_NAME)
+                                || column.name().equals(sourceIdName)));
     }
 
     @Override
     public Optional<StoredSeriesModel> findFirstModel() {
-        try (Stream<SeriesAnalyses.Model> models = scanModels(ScanRequest.RowOrder.ASCENDING)) {
+        try (Stream<SeriesAnalyses.Model> models = scanModels(ScanRequest.RowOrder.ASCENDING, 0)) {
             return models.findFirst().map(SeriesAnalyses.Model::stored);
         }
     }
 
-    private Stream<SeriesAnalyses.Model> scanModels(ScanRequest.RowOrder order) {
-        int namedIdIndex = Math.max(
-                0,
-                Iterables.indexOf(
-                        table.schema().columns(), column -> column.name().equals(SeriesIds.COLUMN_NAME)));
+    private Stream<SeriesAnalyses.Model> scanModels(ScanRequest.RowOrder order, int namedIdIndex) {
         var cursor = view.scanRows(new ScanRequest(
                 table.name(),
                 List.of(0, table.schema().getColumnIndex(STATE_COLUMN), namedIdIndex),
@@ -104,15 +117,19 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
                 .flatMap(rows -> IntStream.range(0, rows.getRowCount())
                         .filter(index -> !rows.isNull(0, index) && !rows.isNull(1, index))
                         .mapToObj(index -> decodeModel(
-                                checkSeriesId(requireNonNull(rows.getValue(0, index)), rows.getValue(2, index)),
+                                checkSeriesId(
+                                        requireNonNull(rows.getValue(0, index)), rows.getValue(2, index), namedIdIndex),
                                 rows.getText(1, index))))
                 .map(model -> followRename(model, namesByIdentity))
                 .onClose(cursor::close);
     }
 
-    /** Returns {@code seriesId}, unless a later column {@value SeriesIds#COLUMN_NAME} has another, as in a copy that starts with its row numbers. */
-    private Object checkSeriesId(Object seriesId, @Nullable Object namedId) {
-        if (namedId != null && !seriesId.equals(namedId) && !seriesId.toString().equals(namedId.toString())) {
+    /** Returns {@code seriesId}, unless the column {@code namedIdIndex} has another, as in a copy that starts with its row numbers. */
+    private Object checkSeriesId(Object seriesId, @Nullable Object namedId, int namedIdIndex) {
+        boolean isEqual = seriesId instanceof Long id && namedId instanceof Number number
+                ? (number instanceof Long ? id.equals(number) : id.doubleValue() == number.doubleValue())
+                : namedId == null || seriesId.toString().equals(namedId.toString());
+        if (!isEqual) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "model_table \"%s\" needs the series' id as its first column, but \"%s\" is %s where %s is %s; omit one of the two columns"
@@ -120,7 +137,7 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
                                     table.name(),
                                     table.schema().columns().getFirst().name(),
                                     seriesId,
-                                    SeriesIds.COLUMN_NAME,
+                                    table.schema().columns().get(namedIdIndex).name(),
                                     namedId));
         }
         return seriesId;

@@ -83,6 +83,10 @@ class SeriesStreamTest extends KeyedTableTestBase {
 
         execute(copy.formatted("0 AS index, series_id"));
         assertSqlError("22023", () -> execute(query)).hasMessageContainingAll("\"index\"", "series_id");
+        execute(copy.formatted("0 AS index, series_id AS meter_id"));
+        assertSqlError("22023", () -> execute(query)).hasMessageContaining("meter_id is a");
+        execute(copy.formatted("1 AS meter, 1.0::float8 AS series_id"));
+        assertThat(queryRows(query)).containsExactly("1");
         execute(copy.formatted("series_id AS meter, series_id"));
         assertThat(queryRows(query)).containsExactly("a");
         execute(copy.formatted("'b'::text AS meter"));
