@@ -10,6 +10,10 @@ those rows, the fit is repeated with the least-squares coefficient fixed. The ei
 
 Refusing or omitting the column would have lost fits that are good, such as those with an AR coefficient of 0.9, and an effect that the rows do show.
 
+**Dependent terms.** A model that tested this fix found standard errors 4 times too small for `weekend` beside a fixed `day_off`, which differed only on the first day: the 95% interval covered the effect in 14 of 40 series.
+The second fit treats the fixed coefficient as known, but the other terms of its dependency inherit its error. `LeastSquares.findDependentTerms` finds them, the mean included, and their standard errors are NaN.
+That reads no row and changes no coefficient. Adding the least-squares variance was rejected, because it assumes uncorrelated errors.
+
 **Test.** `LagRowRegressorTest`.
 
 **Cost.** Such a fit runs twice. Any joint fit with AR terms and columns may read its lag rows once more.

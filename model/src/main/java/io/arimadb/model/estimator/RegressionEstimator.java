@@ -28,6 +28,7 @@ import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.regression.CenteredRegressors;
 import io.arimadb.model.regression.ErrorSeries;
 import io.arimadb.model.regression.JointStart;
+import io.arimadb.model.regression.LagRowColumns;
 import io.arimadb.model.regression.LeastSquares;
 import io.arimadb.model.regression.ProfileLikelihood;
 import io.arimadb.model.regression.ProfileLikelihood.Source;
@@ -148,20 +149,20 @@ final class RegressionEstimator {
             Function<Pilot, FittedModel> fitter = start -> start.start.restoreLevel(fitJointly(
                     series.withLevel(level), reference.withLevel(level), order, start, listener, isSequential));
             FittedModel model = fitter.apply(pilot);
-            Set<Integer> fixedColumns =
+            LagRowColumns lagRowColumns =
                     options.version().isAtLeast(EstimatorVersion.THIRD) && !options.hasStationaryStart()
                             ? pilot.start.pilot().findLagRowColumns(reference, model)
-                            : Set.of();
+                            : LagRowColumns.NONE;
+            Set<Integer> fixedColumns = lagRowColumns.fixedColumns();
             if (!fixedColumns.isEmpty()) {
                 model = fitter.apply(fixedPilots
                         .computeIfAbsent(new FixedColumnsKey(differencing, fixedColumns), _ -> new Memo<>())
                         .get(() -> pilot.fixColumns(fixedColumns, reference, options)));
+                model = lagRowColumns.removeStandardErrors(model);
             }
             return addLastErrors(
                     model.withRegression(
-                            model.regression()
-                                    .removeStandardErrors(fixedColumns)
-                                    .omitTerms(pilot.start.pilot().omittedColumns()),
+                            model.regression().omitTerms(pilot.start.pilot().omittedColumns()),
                             model.lastValues(),
                             model.lastResiduals()),
                     series.getErrors(model));

@@ -33,6 +33,9 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
     /** In standard errors. A coefficient of a hundredth of its standard error then has six digits. */
     private static final double MAX_UNFILTERED_ERROR = 1e-8;
 
+    /** The share of a term's variance that changes its standard error by 0.1%, the documented tolerance. */
+    private static final double MAX_OMITTED_VARIANCE_SHARE = 2e-3;
+
     /** Names the products of one round, which later searches of the same rows share. */
     private record CacheKey(HashCode digest, ModelSpec model, List<Double> mean, int termCount)
             implements StatisticKey {
@@ -73,11 +76,11 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
      * Returns the regressor columns that only the lag rows of {@code joint} determine, and for which this estimate is more precise. A conditional
      * likelihood sees such a column only through the AR terms, so its coefficient is a residual divided by an AR coefficient, which may be near 0.
      */
-    public Set<Integer> findLagRowColumns(RegressionSeries series, FittedModel joint) {
+    public LagRowColumns findLagRowColumns(RegressionSeries series, FittedModel joint) {
         int arLag = joint.order().getArLag();
         int columnCount = series.design().getColumnCount();
         if (arLag == 0 || columnCount == 0) {
-            return Set.of();
+            return LagRowColumns.NONE;
         }
         GramMatrix matrix = computeFirstMatrix(series);
         double[] inverseDiagonal = matrix.computeInverseDiagonal();
@@ -90,7 +93,7 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
                 .boxed()
                 .collect(Collectors.toSet());
         if (impreciseColumns.isEmpty()) {
-            return Set.of();
+            return LagRowColumns.NONE;
         }
         GramMatrix lagRows = new GramPasses(series, new LikelihoodSpec(model.order(), false))
                 .filterFirstRows(
@@ -98,8 +101,37 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
                         new double[mean.length],
                         new double[coefficients.length],
                         model.hasMean());
-        return Set.copyOf(Sets.intersection(
-                impreciseColumns, findDependentColumns(matrix.subtractRows(lagRows), columnCount, omittedColumns)));
+        GramMatrix laterRows = matrix.subtractRows(lagRows);
+        Set<Integer> dependentColumns = findDependentColumns(laterRows, columnCount, omittedColumns);
+        Set<Integer> fixedColumns = Set.copyOf(Sets.intersection(impreciseColumns, dependentColumns));
+        return fixedColumns.isEmpty()
+                ? LagRowColumns.NONE
+                : new LagRowColumns(fixedColumns, findDependentTerms(laterRows, dependentColumns, inverseDiagonal));
+    }
+
+    /**
+     * Returns the {@code dependentColumns} of {@code laterRows} that are not omitted, and the terms whose coefficients change with theirs.
+     *
+     * @param variances of the least-squares coefficients on all rows, relative to the residual variance
+     */
+    private Set<Integer> findDependentTerms(GramMatrix laterRows, Set<Integer> dependentColumns, double[] variances) {
+        GramMatrix independent = laterRows.omitColumns(dependentColumns);
+        if (!independent.hasFullRank()) {
+            return IntStream.range(0, variances.length).boxed().collect(Collectors.toSet());
+        }
+        double[] conditionalVariances = independent.computeInverseDiagonal();
+        Set<Integer> terms = new HashSet<>();
+        for (int column : Sets.difference(dependentColumns, omittedColumns)) {
+            double[] weights = independent.solveSystem(IntStream.range(0, variances.length)
+                    .mapToDouble(term -> laterRows.getProduct(term, column))
+                    .toArray());
+            terms.add(column);
+            IntStream.range(0, variances.length)
+                    .filter(term -> weights[term] * weights[term] * variances[column]
+                            > MAX_OMITTED_VARIANCE_SHARE * conditionalVariances[term])
+                    .forEach(terms::add);
+        }
+        return terms;
     }
 
     /** Returns this estimate for solutions that keep its coefficients of the regressors at {@code columns}. */

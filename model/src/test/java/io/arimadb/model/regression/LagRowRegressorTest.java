@@ -41,6 +41,7 @@ class LagRowRegressorTest {
         assertThat(model.regression().coefficients()[HOLIDAY_COLUMN]).isCloseTo(EFFECT, within(3.0));
         assertThat(model.regression().standardErrors()[HOLIDAY_COLUMN]).isNaN();
         assertThat(model.regression().standardErrors()[0]).isPositive();
+        assertThat(Double.isNaN(model.getMeanStandardError())).isEqualTo(!model.hasMean() || endRow == ROW_COUNT);
         assertThat(model.regression().streamOmittedTerms()).isEmpty();
         assertRelativelyClose(
                 "coefficients",
@@ -51,6 +52,31 @@ class LagRowRegressorTest {
                         .regression()
                         .coefficients()[HOLIDAY_COLUMN])
                 .isNotCloseTo(EFFECT, within(3.0));
+    }
+
+    /** After the first row, {@code day_off} equals {@code holiday} plus {@code temperatureWeight} times {@code temperature}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (1,0,0) | 0
+            (1,1,0) | 0
+            (1,0,0) | 0.01
+            """)
+    void termsThatDependOnAFixedColumnHaveNoStandardError(String order, double temperatureWeight) {
+        double[] errors = TestSeries.simulateArma(ROW_COUNT, 3, List.of(), List.of());
+        RegressionCase data = RegressionCase.simulate(
+                Order.parse(order).getDifferencingLag() > 0 ? TestSeries.integrateValues(errors) : errors, "24:1");
+        double[] temperatures = data.regressors().get(0);
+        double[] holidays = data.regressors().get(1);
+        double[] daysOff = new double[ROW_COUNT];
+        Arrays.setAll(daysOff, row -> (row == 0 ? 1 : holidays[row]) + temperatureWeight * temperatures[row]);
+
+        FittedModel model = data.withColumn("day_off", daysOff).fitChunked(order, FitOptions.DEFAULT, 3);
+
+        assertThat(Arrays.stream(model.regression().standardErrors()).mapToObj(Double::isNaN))
+                .containsExactly(temperatureWeight != 0, true, true, false, false);
+        assertThat(model.getArStandardErrors(0)[0]).isPositive();
+        assertThat(model.getMeanStandardError() > 0).isEqualTo(model.hasMean());
+        assertThat(model.regression().streamOmittedTerms()).isEmpty();
     }
 
     @Test
