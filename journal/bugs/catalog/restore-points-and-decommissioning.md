@@ -22,3 +22,12 @@ A point was still discarded if its draining workers stayed down for over 60 s, s
 (`RestorePointTest.pointWaitsForADrainingWorkerUntilThatIsDecommissionedWhileDown`). At version 2, a snapshot of release 0.6.0 would drop the field.
 
 **Cost.** A worker that fails for good while it drains, with the last replica of a point's block, stays `draining` until the point expires or the call is repeated.
+
+## A decommissioning that spans the raise
+
+**Found by** a model that tested the previous fix. A worker that was decommissioned at version 2 had no flag, so it counted as lost at version 3 too.
+
+**Fix.** The raise sets the flag of every draining worker. A new field of its record enables this, so stored logs replay as before
+(`IdentityTest.raiseMarksDrainingWorkersAsLiveOnlyIfItsRecordHasTheFlag`).
+
+**Cost.** The call must also be repeated for a worker that was decommissioned while down, is still `draining` at the raise, and has the last replica of a point's block.

@@ -12,3 +12,15 @@ Case: `consensus_stalled_follower_deposes_leaders.py`. Found by a model that tes
 **Test.** `WorkerReachGuardTest`.
 
 **Cost.** None.
+
+## A follower that resumes from a pause
+
+**Found by** a model that tested the leader's timeout: a follower was paused for 8 s, one of 11 workers was killed meanwhile, and the leader resigned.
+
+**Cause.** After a pause of 5 s or more, a coordinator keeps all workers live for the heartbeat timeout of 6 s, so that they can reconnect. It reported that count, and the leader yields after 5 s.
+
+**Fix.** It reports only the workers with a heartbeat since the pause. Those of the first second do not count, since the socket may have buffered them. The leader's own count and its timeout are unchanged.
+
+**Test.** `BusyCoordinatorTest.workerCountsAsReachedOnlyAfterAHeartbeatThatFollowsALongPause`.
+
+**Cost.** A resumed follower reports its workers up to 3 s later.

@@ -8,7 +8,8 @@
 **Cause.** Enough answers without a later term prove that no later leader existed. A copy has forgotten that term, and only the coordinators' survey asked whether a worker is one.
 
 **Fix.** For that proof a copy counts as no answer, so the command waits for other workers or for `--accept-worker-loss`. Its blocks still count, and it still saves the recovery.
+The refusal names the copies, and asks to start workers only if some gave no answer.
 
-**Tests.** `UncommittedTailTest.copiedWorkerDoesNotRuleOutALeaderThatDiscardedADeletion` and `oneCopyAmongThreeWorkersLeavesAQuorum`.
+**Tests.** `UncommittedTailTest.copiedWorkerDoesNotRuleOutALeaderThatDiscardedADeletion`, `oneCopyAmongThreeWorkersLeavesAQuorum` and `shortageMessageNamesCopiedWorkersAndAsksToStartOnlyMissingOnes`.
 
 **Cost.** One more call to each worker. If all workers were restored and the last entries are undecided, the recovery needs that option.

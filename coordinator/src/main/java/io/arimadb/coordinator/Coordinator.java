@@ -69,7 +69,7 @@ public final class Coordinator implements AutoCloseable {
             WorkerDirectory workerDirectory = new WorkerDirectory(channels);
             membership = new HeartbeatMembership(catalog);
             closeActions.push(membership::close);
-            catalog.setLiveWorkerIds(() -> getMembership().getLiveWorkers());
+            catalog.setLiveWorkers(membership::getLiveWorkers, membership::countReachedWorkers);
             MembershipService membershipService = new MembershipService(catalog, membership, workerDirectory);
             services.add(membershipService);
             BlockClient blockClient = new BlockClient(workerDirectory, membership);

@@ -31,10 +31,8 @@ import picocli.CommandLine.Option;
             "Stop all coordinators first, and leave the workers running."
         })
 public final class RecoverCommand implements Callable<Integer> {
-    private static final String WORKER_SHORTAGE =
-            "too few workers answered to tell whether the last writes in this catalog were committed; start the workers, or add --accept-worker-loss if their disks are lost";
-    private static final String UNKNOWN_VERSION =
-            "too few workers answered to tell whether the cluster version was raised above %d; start the workers, or add --accept-worker-loss if their disks are lost";
+    private static final String UNKNOWN_COMMITS = "the last writes in this catalog were committed";
+    private static final String UNKNOWN_VERSION = "the cluster version was raised above %d";
     private static final String UNDECIDABLE_ENTRIES =
             "neither this catalog nor the workers show whether the listed entries were committed; pass --last-index %d to discard all, %d to keep all, or an index between them";
 
@@ -97,10 +95,10 @@ public final class RecoverCommand implements Callable<Integer> {
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);
             if (!acceptsWorkerLoss && UncommittedTail.needsMoreWorkers(states, survey)) {
-                reportObstacle(WORKER_SHORTAGE);
+                reportObstacle(survey.describeShortage(UNKNOWN_COMMITS));
             } else if (!acceptsWorkerLoss && survey.mayHaveMissedRaise(recovered)) {
-                reportObstacle(
-                        UNKNOWN_VERSION.formatted(recovered.getClusterVersion().number()));
+                reportObstacle(survey.describeShortage(
+                        UNKNOWN_VERSION.formatted(recovered.getClusterVersion().number())));
             } else if (lastIndex == null && candidates.size() > 1) {
                 LossReport.describeUndecidableEntries(candidates).forEach(System.out::println);
                 reportObstacle(UNDECIDABLE_ENTRIES.formatted(

@@ -41,7 +41,8 @@ public final class CatalogCommands {
                 .setRaiseClusterVersion(CatalogCommand.RaiseClusterVersion.newBuilder()
                         .setActor(actor.name())
                         .setActorId(actor.id())
-                        .setClusterVersion(version.number()))
+                        .setClusterVersion(version.number())
+                        .setMarksDrainingWorkers(version.isAtLeast(ClusterVersion.THIRD)))
                 .build();
     }
 

@@ -67,6 +67,7 @@ public final class CatalogRecovery {
                 CatalogRecord.newBuilder()
                         .setNonce(position.getIncarnation())
                         .setTimeMicros(position.getTimeMicros())
+                        .setCommand(CatalogCommands.raiseClusterVersion(UserIdentity.FIRST_ADMINISTRATOR, version))
                         .build());
         return new CatalogState(next);
     }

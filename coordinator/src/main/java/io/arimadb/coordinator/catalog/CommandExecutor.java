@@ -45,6 +45,9 @@ final class CommandExecutor {
                 && next.versions.clusterVersion().isAtLeast(ClusterVersion.THIRD)) {
             new IdentityAssigner(next, record).identifyCatalog();
             next.undo = next.undo.startHistory(record.getTimeMicros() - 1);
+            if (record.getCommand().getRaiseClusterVersion().getMarksDrainingWorkers()) {
+                next.workers = next.workers.markDrainingWorkersLive();
+            }
         }
     }
 

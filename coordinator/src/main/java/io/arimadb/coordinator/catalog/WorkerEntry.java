@@ -13,7 +13,7 @@ import io.arimadb.rpc.NodeAddress;
  * @param version increases with each change, and is unique across workers
  * @param zoneVersion the version that last replaced the zone, or 0
  * @param wasDecommissionedLive whether the worker was live when it was last decommissioned, so that its disk does not count as lost; always false
- *     before cluster version 3
+ *     before cluster version 3, and true for a worker that was draining at the raise
  */
 public record WorkerEntry(
         int id,

@@ -83,6 +83,18 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
         return putState(getWorker(workerId), WorkerState.DRAINING, version, isLive);
     }
 
+    /** Cluster version 2 does not record whether a worker was live when it was decommissioned, so no disk may count as lost after the raise. */
+    WorkerRegistry markDrainingWorkersLive() {
+        WorkerRegistry registry = this;
+        for (WorkerEntry worker : workersById.values()) {
+            if (worker.state() == WorkerState.DRAINING) {
+                registry =
+                        registry.putState(worker, worker.state(), worker.version(), /* wasDecommissionedLive= */ true);
+            }
+        }
+        return registry;
+    }
+
     /** A new disk can make a draining worker active again after the leader has decided to remove it. */
     WorkerRegistry removeWorker(int workerId, long version, BlockRegistry blocks) {
         if (getWorker(workerId).state() != WorkerState.DRAINING) {

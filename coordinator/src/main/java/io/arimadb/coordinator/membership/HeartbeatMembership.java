@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class HeartbeatMembership implements Membership, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatMembership.class);
     public static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(6);
+    /** Heartbeats that are handled this soon after a pause may have been buffered during it. */
+    private static final Duration BACKLOG_PERIOD = Duration.ofSeconds(1);
 
     private final Catalog catalog;
     private final ReceiverClock clock;
@@ -49,6 +51,16 @@ public final class HeartbeatMembership implements Membership, AutoCloseable {
                 .findWorker(workerId)
                 .filter(worker -> worker.state() != WorkerState.REMOVED)
                 .map(this::toStatus);
+    }
+
+    /** Counts the live workers that have sent a heartbeat since this coordinator's last long pause. The others may have failed during it. */
+    public int countReachedWorkers() {
+        long staleExpiryNanos = clock.getResumptionNanos()
+                + BACKLOG_PERIOD.plus(HEARTBEAT_TIMEOUT).toNanos();
+        return (int) getLiveWorkers().stream()
+                .map(reports::get)
+                .filter(report -> report != null && report.expiryNanos > staleExpiryNanos)
+                .count();
     }
 
     @Override

@@ -45,6 +45,14 @@ final class ReceiverClock implements AutoCloseable {
         return longPauseEndNanos > elapsedNanos - window.toNanos();
     }
 
+    /**
+     * Returns the elapsed time at which the last long pause ended: {@link #getElapsedNanos} during one, and {@code Long.MIN_VALUE} before
+     * the first. It does not advance the clock, so any thread may call it.
+     */
+    synchronized long getResumptionNanos() {
+        return nanoClock.getAsLong() - lastTickNanos >= LONG_PAUSE.toNanos() ? elapsedNanos : longPauseEndNanos;
+    }
+
     synchronized void advanceTime() {
         long now = nanoClock.getAsLong();
         long intervalNanos = now - lastTickNanos;

@@ -41,6 +41,19 @@ public record WorkerSurvey(
                 && !hasWitnessQuorum(recovered);
     }
 
+    /** Returns why the answers do not show whether the clause {@code question} holds, and the remedy. */
+    public String describeShortage(String question) {
+        if (copiedIds.isEmpty()) {
+            return "too few workers answered to tell whether %s; start the workers, or add --accept-worker-loss if their disks are lost"
+                    .formatted(question);
+        }
+        return "workers %s run on copied data directories, and too few others answered to tell whether %s; %srestart workers %1$s on their original directories, or add --accept-worker-loss if the original disks are lost"
+                .formatted(
+                        copiedIds.stream().sorted().toList(),
+                        question,
+                        isComplete() ? "" : "start the workers that gave no answer, ");
+    }
+
     /** Returns whether a block that is not in {@code storedBlockIds} exists nowhere. It may have moved to any worker. */
     boolean isComplete() {
         return failures.isEmpty();

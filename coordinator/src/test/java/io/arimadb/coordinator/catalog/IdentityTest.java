@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredCatalog;
@@ -204,6 +205,35 @@ class IdentityTest {
         raiseVersion();
         UndoCommands.checkSelectedPoint(catalog.read(), restore);
         assertThat(catalog.execute(restore)).isEqualTo(removedMicros);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void raiseMarksDrainingWorkersAsLiveOnlyIfItsRecordHasTheFlag(boolean hasFlag) {
+        for (int workerId = 1; workerId <= 2; workerId++) {
+            catalog.execute(CatalogCommands.registerWorker(new NodeAddress("worker", workerId), "", "disk" + workerId));
+            catalog.execute(CatalogCommands.reportWorkerVersions(workerId, VersionRange.SUPPORTED));
+        }
+        catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 1));
+        assertThat(CatalogRecovery.repeatRaise(catalog.read(), ClusterVersion.THIRD)
+                        .getWorkers())
+                .extracting(WorkerEntry::wasDecommissionedLive)
+                .containsExactly(true, false);
+        CatalogCommand.Builder raise =
+                CatalogCommands.raiseClusterVersion(ADMINISTRATOR, ClusterVersion.THIRD).toBuilder();
+        if (!hasFlag) {
+            raise.getRaiseClusterVersionBuilder().clearMarksDrainingWorkers();
+        }
+
+        catalog.execute(raise.build());
+
+        assertThat(catalog.read().getWorkers())
+                .extracting(WorkerEntry::wasDecommissionedLive)
+                .containsExactly(hasFlag, false);
+
+        catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 1, List.of(1)));
+        raiseVersion();
+        assertThat(catalog.read().getWorkers()).noneMatch(WorkerEntry::wasDecommissionedLive);
     }
 
     private void raiseVersion() {

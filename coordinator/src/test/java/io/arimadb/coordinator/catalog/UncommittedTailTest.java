@@ -193,6 +193,29 @@ class UncommittedTailTest {
     }
 
     @Test
+    void shortageMessageNamesCopiedWorkersAndAsksToStartOnlyMissingOnes() {
+        assertThat(describeShortage(Set.of(2, 1), List.of()))
+                .contains("workers [1, 2] run on copied data directories", "whether X;", "--accept-worker-loss")
+                .doesNotContain("start the workers");
+        assertThat(describeShortage(Set.of(1), List.of("worker 3")))
+                .contains("workers [1] run on copied data directories", "start the workers that gave no answer");
+        assertThat(describeShortage(Set.of(), List.of("worker 3")))
+                .contains("whether X; start the workers")
+                .doesNotContain("copied");
+    }
+
+    private static String describeShortage(Set<Integer> copiedIds, List<String> failures) {
+        return new WorkerSurvey(
+                        CatalogPosition.getDefaultInstance(),
+                        Lineage.EMPTY,
+                        Set.of(1, 2),
+                        copiedIds,
+                        Set.of(),
+                        failures)
+                .describeShortage("X");
+    }
+
+    @Test
     void oneCopyAmongThreeWorkersLeavesAQuorum() {
         recordDeletion();
         WorkerSurvey survey = new WorkerSurvey(

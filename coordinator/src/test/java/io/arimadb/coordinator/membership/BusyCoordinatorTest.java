@@ -81,6 +81,27 @@ class BusyCoordinatorTest {
     }
 
     @Test
+    void workerCountsAsReachedOnlyAfterAHeartbeatThatFollowsALongPause() {
+        membership.recordHeartbeat(1, HEARTBEAT);
+        assertThat(membership.countReachedWorkers()).isOne();
+        nanos.addAndGet(Duration.ofSeconds(8).toNanos());
+        assertThat(membership.countReachedWorkers()).isZero();
+
+        // The heartbeat was buffered during the pause.
+        clock.advanceTime();
+        membership.recordHeartbeat(1, HEARTBEAT);
+        membership.recordDisconnection(1, 1);
+        runForSeconds(2);
+        assertThat(membership.isLive(1)).isTrue();
+        assertThat(membership.countReachedWorkers()).isZero();
+
+        membership.recordHeartbeat(2, HEARTBEAT);
+        assertThat(membership.countReachedWorkers()).isOne();
+        runForSeconds(7);
+        assertThat(membership.countReachedWorkers()).isZero();
+    }
+
+    @Test
     void heartbeatArrivesWhileCarrierThreadsAndTheApplyThreadAreBusy() throws StatusException, InterruptedException {
         CountDownLatch testEnded = new CountDownLatch(1);
         try (RpcChannels channels = new RpcChannels(null)) {

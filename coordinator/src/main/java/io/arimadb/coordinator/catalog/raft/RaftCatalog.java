@@ -72,6 +72,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private volatile boolean closed;
     private volatile boolean isStopping;
     private volatile Supplier<List<Integer>> liveWorkerIds = List::of;
+    private volatile Supplier<Integer> reachedWorkerCount = () -> 0;
     /** Why {@link #surveyed} is not done. */
     private volatile Optional<String> witnessShortage = Optional.empty();
 
@@ -92,6 +93,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                         position -> watchState(state ->
                                 state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex())),
                         () -> liveWorkerIds.get(),
+                        () -> reachedWorkerCount.get(),
                         () -> isStopping));
         generations = new GenerationMonitor(config, host);
     }
@@ -130,10 +132,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return getNode().getClusterId();
     }
 
-    /** Lets this coordinator give up its leadership to one that has more live workers. */
-    public void setLiveWorkerIds(Supplier<List<Integer>> supplier) {
+    /** Lets this coordinator give up its leadership to one that has more live workers. Its peers are sent {@code reachedCount}. */
+    public void setLiveWorkers(Supplier<List<Integer>> liveIds, Supplier<Integer> reachedCount) {
         // Each read asks for a status, and there may be 1,000 workers.
-        liveWorkerIds = Suppliers.memoizeWithExpiration(supplier::get, Duration.ofSeconds(1));
+        liveWorkerIds = Suppliers.memoizeWithExpiration(liveIds::get, Duration.ofSeconds(1));
+        reachedWorkerCount = Suppliers.memoizeWithExpiration(reachedCount::get, Duration.ofSeconds(1));
     }
 
     /** Describes a stalled or unwritable disk on this coordinator, or a catalog that may lack commits. It does not block. */

@@ -116,6 +116,7 @@ final class RaftNode implements AutoCloseable {
             Runnable roleListener,
             Function<CatalogPosition, CompletableFuture<?>> positionWatcher,
             Supplier<List<Integer>> liveWorkerIds,
+            Supplier<Integer> reachedWorkerCount,
             BooleanSupplier isStopping) {}
 
     /** Does not touch the log before {@link #start}. {@code config} has the coordinators of the generation of {@code history}. */
@@ -439,7 +440,7 @@ final class RaftNode implements AutoCloseable {
         TermIndex lastEntry = server.getLastEntry(getDivision());
         findRecovery(lastEntry)
                 .ifPresent(position -> status.setRecovery(position).setRecoveryWitnessed(isRecoveryWitnessed));
-        return status.setLiveWorkerCount(owner.liveWorkerIds.get().size())
+        return status.setLiveWorkerCount(owner.reachedWorkerCount.get())
                 .putAllLogBounds(history.getLogBounds())
                 .setStopping(owner.isStopping.getAsBoolean())
                 .setLostEntries(history.hasLostEntries())

@@ -139,7 +139,7 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         int cutOffId = cluster.waitForLeader();
         for (int id = 0; id < 3; id++) {
             List<Integer> liveIds = id == cutOffId ? List.of() : List.of(1, 2, 3);
-            cluster.getCatalog(id).setLiveWorkerIds(() -> liveIds);
+            cluster.getCatalog(id).setLiveWorkers(() -> liveIds, liveIds::size);
         }
 
         await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.waitForLeader() != cutOffId);
