@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the selected rows of one block in pages, fetching each page while the previous one is consumed. */
 final class BlockScan {
-    /** What a row's estimate adds for each text, since a block stores a repeated text once. Longer ones take more pages. */
+    /** What a row's estimate adds for each text, since a block stores a repeated text once. */
     private static final long BYTES_PER_TEXT = 256;
 
     private final TableReader reader;
@@ -27,7 +27,9 @@ final class BlockScan {
     private final ScanBlockRequest.Builder request;
     private final long limit;
     private final long storedRowBytes;
-    private final long maxPageBytes;
+
+    /** Grows with the mean row of a page, as the reservation of {@link BudgetedScan} does. */
+    private long maxPageBytes;
 
     /** At least {@link #storedRowBytes}, and the mean of the last page. */
     private long rowByteCount;
@@ -68,7 +70,7 @@ final class BlockScan {
         maxPageBytes = computeMaxPageBytes(reader.getTable().schema(), block, scan);
     }
 
-    /** Returns the estimated size of the rows that {@code scan} reads of {@code block}. No page of several rows exceeds it. */
+    /** Returns the estimated size of the rows that {@code scan} reads of {@code block}. No page of several rows exceeds it, until one has shown larger rows. */
     static long computeMaxPageBytes(TableSchema schema, BlockEntry block, ScanRequest scan) {
         long textCount = scan.columnIndexes().stream()
                 .filter(index ->
@@ -107,6 +109,7 @@ final class BlockScan {
         returnedRowCount += page.rows.getRowCount();
         rowByteCount =
                 Math.max(storedRowBytes, Math.ceilDiv(page.rows.getByteSize(), Math.max(1, page.rows.getRowCount())));
+        maxPageBytes = Math.max(maxPageBytes, Math.min(block.rowCount(), limit) * rowByteCount);
         isExhausted = page.isLast || returnedRowCount >= limit;
         prefetchPage(nextPageByteCount);
         return page.rows.getRowCount() == 0 ? null : page.rows;

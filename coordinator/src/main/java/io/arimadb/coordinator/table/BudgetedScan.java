@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.math.LongMath;
 import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.BlockEntry;
@@ -20,10 +21,12 @@ final class BudgetedScan implements RowCursor {
     private final MemoryBudget.Reservation reservation;
     private final IdleMemoryReclaimer.Timer idleTimer;
     /** Twice the size of all rows, since a column's array doubles when it grows. */
-    private final long maxUsefulBytes;
+    private long maxUsefulBytes;
 
     private final long suspendedBytes;
+    private final long maxRowCount;
 
+    private int pageDivisor;
     private long lastBatchBytes;
     private boolean isSuspended;
     private boolean isClosed;
@@ -39,13 +42,16 @@ final class BudgetedScan implements RowCursor {
         this.reservation = reservation;
         List<BlockEntry> blocks = reader.listBlocks();
         suspendedBytes = SUSPENDED_BYTES_PER_BLOCK * blocks.size();
+        maxRowCount = blocks.stream()
+                .mapToLong(block -> Math.min(block.rowCount(), request.limit()))
+                .sum();
         maxUsefulBytes = suspendedBytes
                 + blocks.stream()
                         .mapToLong(block -> 2
                                 * BlockScan.computeMaxPageBytes(
                                         reader.getTable().schema(), block, request))
                         .sum();
-        scan.resume(reservePages());
+        resumeScan();
         idleTimer = reclaimer.createTimer(this::suspendScan);
         idleTimer.start();
     }
@@ -58,7 +64,7 @@ final class BudgetedScan implements RowCursor {
         idleTimer.stop();
         if (isSuspended) {
             reservation.close();
-            scan.resume(reservePages());
+            resumeScan();
             isSuspended = false;
         }
         RowBatch rows = scan.readBatch();
@@ -66,6 +72,7 @@ final class BudgetedScan implements RowCursor {
             close();
         } else {
             lastBatchBytes = rows.getByteSize();
+            growReservation(Math.ceilDiv(lastBatchBytes, rows.getRowCount()));
             idleTimer.start();
         }
         return rows;
@@ -77,6 +84,22 @@ final class BudgetedScan implements RowCursor {
         idleTimer.stop();
         scan.suspend();
         reservation.close();
+    }
+
+    private void resumeScan() {
+        pageDivisor = reservePages();
+        scan.resume(pageDivisor);
+    }
+
+    /** Repeated texts can make {@code rowBytes} far larger than the estimate. Without room for their pages, the next read waits for memory. */
+    private void growReservation(long rowBytes) {
+        long usefulBytes = LongMath.saturatedMultiply(2 * rowBytes, maxRowCount);
+        if (usefulBytes > maxUsefulBytes) {
+            maxUsefulBytes = usefulBytes;
+            if (!reservation.tryResizeOptional(Math.min(usefulBytes, scan.getMaxMemoryBytes() / pageDivisor))) {
+                suspendScan();
+            }
+        }
     }
 
     /** The caller may still hold the last batch. */

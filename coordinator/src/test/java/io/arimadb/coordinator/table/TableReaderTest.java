@@ -39,6 +39,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TableReaderTest {
     private static final int BLOCK_COUNT = 16;
@@ -183,13 +185,15 @@ class TableReaderTest {
         }
     }
 
-    @Test
-    void pageOfRepeatedTextsFitsItsReservation(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"8000, 1000", "200, 20000"})
+    void pageOfRepeatedTextsFitsItsReservation(int rowCount, int textLength, @TempDir Path directory)
+            throws IOException {
         TableSchema schema =
                 new TableSchema(List.of(new Column("ts", ColumnType.BIGINT), new Column("id", ColumnType.TEXT)), 0);
         RowBatch.Builder rows = RowBatch.builder(schema.getColumnTypes());
-        String id = "x".repeat(1000);
-        for (long key = 0; key < 8000; key++) {
+        String id = "x".repeat(textLength);
+        for (long key = 0; key < rowCount; key++) {
             rows.appendLong(0, key);
             rows.appendText(1, id);
             rows.endRow();
@@ -203,9 +207,15 @@ class TableReaderTest {
                     ReadView view = transaction.openView();
                     RowCursor scan = view.scanRows(new ScanRequest(
                             "t", List.of(0, 1), KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT))) {
-                long pageBytes = requireNonNull(scan.readBatch()).getByteSize();
+                List<Integer> pageRowCounts = new ArrayList<>();
+                for (RowBatch page = scan.readBatch(); page != null; page = scan.readBatch()) {
+                    assertThat(cluster.budget.getReservedBytes()).isGreaterThanOrEqualTo(page.getByteSize());
+                    pageRowCounts.add(page.getRowCount());
+                }
 
-                assertThat(cluster.budget.getReservedBytes()).isGreaterThanOrEqualTo(pageBytes);
+                assertThat(pageRowCounts.stream().mapToInt(Integer::intValue).sum())
+                        .isEqualTo(rowCount);
+                assertThat(pageRowCounts).hasSizeLessThan(15);
             }
         }
     }
