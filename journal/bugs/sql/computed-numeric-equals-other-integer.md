@@ -16,8 +16,9 @@ The cast from text refuses an integer that it would round, as COPY does.
 
 **Tests.** `NumericComparisonTest.refusesToRoundAnIntegerToAComputedNumeric` and the two tests after it. `comparesAllDigitsOfAComputedNumeric` is expected to fail.
 
-**Cost.** A statement that matched such integers approximately now needs a cast to `double precision`. So do some that were right: `IN (9223372036854775807, 7)`, ANY, INTERSECT and EXCEPT fail
-although no row is near that integer, and so does its text in `::numeric > 5` or `::numeric::float8`. Until cluster version 3, the coordinator computes these comparisons. It always computes `IN` of a `bigint` with a subquery of computed numerics.
+**Cost.** A statement that matched such integers approximately now needs a cast to `double precision`. So do some that were right: `= ANY (ARRAY[9223372036854775807, 7])`, INTERSECT, EXCEPT and an IN list of parameters fail
+although no row is near that integer, and so does its text in `::numeric > 5` or `::numeric::float8` (`acceptsALongIntegerThatTiesWithNoComputedNumeric` is expected to fail).
+Such a literal in an IN list is a separate equality, so a list of 1,500 of them took 11 s against 1.2 s on an overloaded machine. Until cluster version 3, the coordinator computes these comparisons. It always computes `IN` of a `bigint` with a subquery of computed numerics.
 On 3 million rows, `id + 0 = ts / 2` took 0.49 s against 0.41 s on the coordinator, and `id + 0 = ts` did not change (medians of alternating runs on an overloaded machine).
 
 **A regression of the fix,** found by a model that tested it: the check returned NULL for a NULL parameter, so `price * 100 IS NOT DISTINCT FROM $1` matched all rows, also in a DELETE. It now receives 0 for NULL.

@@ -60,3 +60,5 @@ if the statement has a subquery in an expression, where DuckDB would no longer m
 **Narrowed again.** Intervals were not deferred, as a model found by comparing with PostgreSQL, and now are. So are the columns of a statement with a subquery in an expression, unless that reads one or needs a guard.
 Deferring beside a guarded subquery broke a query that had worked: each term gets a CASE of the earlier ones, and one with `count(*)` cannot move into the subquery. Such a statement is translated a third time, without deferral.
 `outerQueryGuardsAnIntervalColumnOfItsFromItem` and `outerQueryWithASubqueryGuardsAColumnOfItsFromItem` show both, and `outerQueryGuardsAColumnThatItsSubqueryReads` is expected to fail.
+
+A column with the string literal `'random()'` then counted as volatile and lost its guard. The pattern now skips quoted text, at no other cost (`outerQueryGuardsAColumnWhoseLiteralNamesAVolatileFunction`).

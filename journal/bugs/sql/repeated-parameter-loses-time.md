@@ -26,3 +26,17 @@
 **Test.** `ParameterTypeTest.refusesAParameterWhoseTypeWouldDiscardTheTimeOfDay`.
 
 **Cost.** The refusal depends on types, so it also affects a program whose values were all at midnight. It needs a cast or a second parameter.
+
+## Uses inside an expression
+
+**Found by** a model that tested the second fix.
+
+**Symptom.** `UPDATE t SET day = $1, ts = ($1)` and `ts = coalesce($1, ts)` stored midnight, as did the same values in an INSERT. `SET day = $1 WHERE ts < $1` compared with midnight.
+
+**Cause.** Only parameters without parentheses were checked, and their column decided the type before any other use.
+
+**Fix.** The types of the other uses are inferred separately. As in PostgreSQL, a wider one from the condition or an earlier assignment is used, and one from a later value raises `42P08`.
+
+**Tests.** More cases of that test, and of `acceptsAParameterWhoseTypeKeepsEachAssignedValue`.
+
+**Cost.** Such an UPDATE is analyzed twice more when it is prepared, and an INSERT once. `SET day = ($1), ts = ($1)`, which stored the right values, is refused as in PostgreSQL.

@@ -22,6 +22,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,7 @@ final class AssignmentQuery {
             inferParameterType(
                     assignment.sql(), ColumnTypes.getDeclaredType(columns.get(index)), declaredTypes, parameterTypes);
         }
+        reconcileOtherUses(statement, from, declaredTypes, parameterTypes, engine, context);
         String sql = "SELECT %s FROM %s WHERE (%s)".formatted(String.join(", ", values), from, statement.condition());
         query = ObjectAssignments.selectOids(
                 engine.prepare(sql, parameterTypes, context),
@@ -111,12 +114,82 @@ final class AssignmentQuery {
         return new TableSchema(renamed, timeIndex);
     }
 
+    /**
+     * Handles each parameter that has the type of its column in {@code parameterTypes}, but for which another use implies a wider type. As in
+     * PostgreSQL, the type from the condition or an earlier assignment replaces it, and one from a later assignment is an error.
+     */
+    private static void reconcileOtherUses(
+            Statement.Update statement,
+            String from,
+            List<PgType> declaredTypes,
+            List<PgType> parameterTypes,
+            QueryEngine engine,
+            QueryContext context) {
+        String conditionSql = "(" + statement.condition() + ")";
+        List<String> expressions = Stream.concat(
+                        Stream.of(conditionSql),
+                        statement.assignments().stream()
+                                .map(Statement.Assignment::sql)
+                                .filter(sql -> !isParameter(sql))
+                                .map(sql -> "(" + sql + ")"))
+                .toList();
+        int[] sharedIndexes = expressions.stream()
+                .flatMapToInt(AssignmentQuery::streamParameterIndexes)
+                .filter(index -> index >= 0
+                        && index < parameterTypes.size()
+                        && parameterTypes.get(index) != PgType.UNKNOWN
+                        && AssignedParameters.isUndeclared(index + 1, declaredTypes))
+                .distinct()
+                .toArray();
+        if (sharedIndexes.length == 0) {
+            return;
+        }
+        List<PgType> conditionTypes = engine.inferParameterTypes(
+                "SELECT 1 FROM %s WHERE %s".formatted(from, conditionSql), declaredTypes, List.of(), context);
+        List<PgType> useTypes = engine.inferParameterTypes(
+                "SELECT %s FROM %s".formatted(String.join(", ", expressions), from),
+                conditionTypes,
+                List.of(),
+                context);
+        for (int index : sharedIndexes) {
+            PgType useType = index < useTypes.size() ? useTypes.get(index) : PgType.UNKNOWN;
+            if (AssignedParameters.isNarrowerType(parameterTypes.get(index), useType)) {
+                if (AssignedParameters.isUndeclared(index + 1, conditionTypes)
+                        && isFirstUsedAsWholeValue(statement, index)) {
+                    throw AssignedParameters.createConflictError(index + 1, useType, parameterTypes.get(index));
+                }
+                parameterTypes.set(index, useType);
+            }
+        }
+    }
+
+    private static boolean isFirstUsedAsWholeValue(Statement.Update statement, int parameterIndex) {
+        return statement.assignments().stream()
+                .map(Statement.Assignment::sql)
+                .filter(sql -> streamParameterIndexes(sql).anyMatch(index -> index == parameterIndex))
+                .limit(1)
+                .anyMatch(AssignmentQuery::isParameter);
+    }
+
+    /** Returns whether {@code sql} is one parameter, with or without parentheses. */
+    private static boolean isParameter(String sql) {
+        List<Token> tokens = Tokenizer.tokenize(sql).stream()
+                .filter(token -> !token.isSymbol("(") && !token.isSymbol(")"))
+                .toList();
+        return tokens.size() == 1 && tokens.getFirst().kind() == Token.Kind.PARAMETER;
+    }
+
+    private static IntStream streamParameterIndexes(String sql) {
+        return Tokenizer.tokenize(sql).stream()
+                .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                .mapToInt(token -> Integer.parseInt(token.value()) - 1);
+    }
+
     /** An undeclared parameter that is a whole value has the type of its column. */
     private static void inferParameterType(
             String sql, PgType columnType, List<PgType> declaredTypes, List<PgType> parameterTypes) {
-        List<Token> tokens = Tokenizer.tokenize(sql);
-        if (tokens.size() == 1 && tokens.getFirst().kind() == Token.Kind.PARAMETER) {
-            int index = Integer.parseInt(tokens.getFirst().value()) - 1;
+        if (isParameter(sql)) {
+            int index = streamParameterIndexes(sql).findFirst().orElseThrow();
             parameterTypes.addAll(Collections.nCopies(Math.max(0, index + 1 - parameterTypes.size()), PgType.UNKNOWN));
             if (parameterTypes.get(index) == PgType.UNKNOWN) {
                 parameterTypes.set(index, columnType);

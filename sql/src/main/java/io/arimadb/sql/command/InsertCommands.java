@@ -71,6 +71,7 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
         for (List<ExpressionEvaluator.Operand> row : Lists.partition(operands, fieldCount)) {
             checkRepeatedParameters(row, declaredTypes, plan.parameterTypes());
         }
+        SharedParameters.checkOtherUses(operands, declaredTypes, plan.parameterTypes(), engine, context);
         return plan;
     }
 

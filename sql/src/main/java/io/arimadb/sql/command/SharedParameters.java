@@ -3,6 +3,7 @@ package io.arimadb.sql.command;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.AssignedParameters;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Expression;
@@ -55,6 +56,39 @@ final class SharedParameters {
             types.set(index, inferredTypes.get(index));
         }
         return types;
+    }
+
+    /** Throws if an undeclared parameter is a whole operand of an INSERT, and another operand implies a wider type than that in {@code parameterTypes}. */
+    static void checkOtherUses(
+            List<ExpressionEvaluator.Operand> operands,
+            List<PgType> declaredTypes,
+            List<PgType> parameterTypes,
+            QueryEngine engine,
+            QueryContext context) {
+        Set<Integer> wholeIndexes = new HashSet<>();
+        for (ExpressionEvaluator.Operand operand : operands) {
+            if (operand.expression() instanceof Expression.Parameter(int index)
+                    && AssignedParameters.isUndeclared(index + 1, declaredTypes)) {
+                wholeIndexes.add(index);
+            }
+        }
+        List<String> otherUses = operands.stream()
+                .filter(operand -> !(operand.expression() instanceof Expression.Parameter)
+                        && listParameterIndexes(operand.expression()).stream().anyMatch(wholeIndexes::contains))
+                .map(operand -> formatExpression(new Expression.Cast(operand.expression(), operand.contextType())))
+                .distinct()
+                .toList();
+        if (otherUses.isEmpty()) {
+            return;
+        }
+        List<PgType> useTypes =
+                engine.inferParameterTypes("SELECT " + String.join(", ", otherUses), declaredTypes, List.of(), context);
+        for (int index : wholeIndexes) {
+            if (index < useTypes.size()
+                    && AssignedParameters.isNarrowerType(parameterTypes.get(index), useTypes.get(index))) {
+                throw AssignedParameters.createConflictError(index + 1, useTypes.get(index), parameterTypes.get(index));
+            }
+        }
     }
 
     private static List<Integer> listParameterIndexes(Expression expression) {

@@ -21,15 +21,26 @@ public final class AssignedParameters {
      * PostgreSQL refuses any two different types.
      */
     public static void checkType(int number, PgType parameterType, PgType columnType) {
+        if (!keepsValue(parameterType, columnType)) {
+            throw createConflictError(number, parameterType, columnType);
+        }
+    }
+
+    /** Returns whether {@code parameterType} converts implicitly to {@code useType} but lacks a part of its values, as a date lacks the time of day. */
+    public static boolean isNarrowerType(PgType parameterType, PgType useType) {
+        return useType != PgType.UNKNOWN
+                && !SqlType.of(useType).isString()
+                && Casts.isImplicit(parameterType, useType)
+                && !keepsValue(parameterType, useType);
+    }
+
+    private static boolean keepsValue(PgType parameterType, PgType columnType) {
         SqlType type = SqlType.of(parameterType);
-        boolean keepsValue = type.isFloat()
+        return type.isFloat()
                 ? SqlType.of(columnType).isFloat() && Casts.isImplicit(columnType, parameterType)
                 : type.isString()
                         || (type.isNumber() && SqlType.of(columnType).isNumber())
                         || Casts.isImplicit(columnType, parameterType);
-        if (!keepsValue) {
-            throw createConflictError(number, parameterType, columnType);
-        }
     }
 
     public static ArimadbException createConflictError(int number, PgType parameterType, PgType columnType) {

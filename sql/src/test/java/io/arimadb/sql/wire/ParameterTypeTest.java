@@ -72,7 +72,12 @@ class ParameterTypeTest extends SqlTestBase {
                 "INSERT INTO t (ts, day) SELECT a::timestamptz, b FROM (SELECT $1 AS a, $1::date AS b) AS s",
                 "INSERT INTO t (ts, day) SELECT a::timestamptz, b FROM (VALUES ($1, $1::date)) AS s (a, b)",
                 "INSERT INTO t (day, ts) VALUES ($1, $1)",
-                "UPDATE t SET day = $1, ts = $1"
+                "INSERT INTO t (day, ts) VALUES ($1, ($1))",
+                "INSERT INTO t (day, ts) VALUES ($1, coalesce($1, now()))",
+                "UPDATE t SET day = $1, ts = $1",
+                "UPDATE t SET day = $1, ts = ($1)",
+                "UPDATE t SET day = $1, ts = coalesce($1, ts)",
+                "UPDATE t SET day = $1, ts = $1::timestamptz"
             })
     void refusesAParameterWhoseTypeWouldDiscardTheTimeOfDay(String sql) throws Exception {
         assertRefusesParameter(sql);
@@ -86,6 +91,10 @@ class ParameterTypeTest extends SqlTestBase {
         INSERT INTO t (ts) SELECT a::timestamptz FROM (SELECT $1 AS a) AS s         | TEXT
         INSERT INTO t (ts, day) VALUES ($1, $1)                                     | TIMESTAMPTZ
         UPDATE t SET ts = $1, day = $1                                              | TIMESTAMPTZ
+        UPDATE t SET ts = ($1), day = coalesce($1, day)                             | TIMESTAMPTZ
+        UPDATE t SET ts = coalesce($1, ts), day = $1                                | TIMESTAMPTZ
+        UPDATE t SET day = $1 WHERE ts < $1                                         | TIMESTAMPTZ
+        UPDATE t SET price = $1 WHERE $1 > 0                                        | NUMERIC
         """)
     void acceptsAParameterWhoseTypeKeepsEachAssignedValue(String sql, PgType expectedType) throws Exception {
         assertThat(describeParameter(sql)).isEqualTo(expectedType);

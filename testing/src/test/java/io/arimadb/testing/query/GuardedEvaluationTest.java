@@ -259,6 +259,12 @@ class GuardedEvaluationTest {
     }
 
     @Test
+    void outerQueryGuardsAColumnWhoseLiteralNamesAVolatileFunction() {
+        guardsAClause(
+                "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, length('it''s random()' || label) / n AS q FROM operands) quotients");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a column in FROM that a subquery reads is not guarded",
             withExceptions = AssertionError.class)

@@ -196,6 +196,9 @@ class NumericComparisonTest {
                         SELECT_IDS.formatted("id + 0 = 871687120000000100"),
                         SELECT_IDS.formatted("id + 0 IN (1, 871687120000000100)"),
                         SELECT_IDS.formatted("id + 0 < 9223372036854775807"),
+                        SELECT_IDS.formatted("id * 1 IN (9223372036854775807, 1, 0)"),
+                        SELECT_IDS.formatted("id * 1 NOT IN (9223372036854775807, 9223372036854775805)"),
+                        SELECT_IDS.formatted("id * 1 NOT IN (9223372036854775807, NULL)"),
                         SELECT_IDS.formatted("ts = id + 9"),
                         SELECT_IDS.formatted("id + 0 IN (SELECT n FROM compared_integers WHERE ts IN (2, 4))"),
                         "SELECT ts FROM compared_integers WHERE n = 871687120000000011.0",
@@ -210,6 +213,18 @@ class NumericComparisonTest {
                 List.of(
                         SELECT_IDS.formatted("id + 1 = id"),
                         SELECT_IDS.formatted("id + 0 < (SELECT n FROM compared_integers WHERE ts = 1)")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the integer is checked without the other operand", withExceptions = AssertionError.class)
+    void acceptsALongIntegerThatTiesWithNoComputedNumeric() throws SQLException {
+        assertEqualRows(
+                -1,
+                List.of(
+                        "SELECT ts FROM compared WHERE id * 1 = ANY (ARRAY[9223372036854775807, 1]) ORDER BY ts",
+                        "SELECT count(*) FROM (SELECT id * 1 FROM compared INTERSECT SELECT 9223372036854775807) AS s",
+                        "SELECT count(*) FROM (SELECT id * 1 FROM compared EXCEPT SELECT 9223372036854775807) AS s",
+                        "SELECT ts FROM compared_integers WHERE n::text::numeric > 5 ORDER BY ts"));
     }
 
     /** The scan evaluates the subquery once, and compares the column with its value. */

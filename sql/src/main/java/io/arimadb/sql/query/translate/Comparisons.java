@@ -10,6 +10,7 @@ import io.arimadb.sql.query.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -108,6 +109,16 @@ final class Comparisons {
                             .map(candidate -> compareValues(operand, "=", candidate))
                             .toList(),
                     "OR");
+        }
+        Predicate<Expr> isRounded = candidate -> ComputedNumerics.isComparedWithRoundedLiteral(operand, candidate);
+        if (common.get().equals(operand.type()) && candidates.stream().anyMatch(isRounded)) {
+            // A separate equality fails only for a row that ties with its literal.
+            Expr equalities = translateInList(
+                    operand, candidates.stream().filter(isRounded).toList(), /* isConstant= */ false);
+            List<Expr> others = candidates.stream().filter(isRounded.negate()).toList();
+            return others.isEmpty()
+                    ? equalities
+                    : combineConditions(List.of(equalities, translateInList(operand, others, isConstant)), "OR");
         }
         Expr commonValue = Expr.of("", common.get());
         List<Expr> values = Stream.concat(Stream.of(operand), candidates.stream())

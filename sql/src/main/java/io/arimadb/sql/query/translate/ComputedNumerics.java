@@ -39,6 +39,14 @@ final class ComputedNumerics {
                 : value;
     }
 
+    /** Returns whether {@code value} is computed and {@code other} is a literal that {@link #convertEqualityOperand} would refuse for every row. */
+    static boolean isComparedWithRoundedLiteral(Expr value, Expr other) {
+        return isComputed(value)
+                && removeCasts(other.tree()) instanceof BoundExpression.Constant constant
+                && constant.value() instanceof Number
+                && mayRound(other);
+    }
+
     private static boolean isComputed(Expr value) {
         return value.type().equals(NUMERIC) && !(value.tree() instanceof BoundExpression.Constant);
     }

@@ -13,9 +13,9 @@ final class SubqueryTranslator {
     /** It also matches quoted text, so that no alias is found inside that. */
     private static final Pattern RELATION_DEPTH = Pattern.compile("'[^']*+'|\"[^\"]*+\"|relation_(\\d{1,9})_");
 
-    /** Catalog functions and views can expand to a scalar subquery. */
-    private static final Pattern VOLATILE_SQL = Pattern.compile(
-            "\\b(random|sleep_ms|error|" + PgCatalog.PREFIX + "\\w+)\\(|\"(pg_catalog|information_schema)\\.");
+    /** Catalog functions and views can expand to a scalar subquery. Quoted text matches outside group 1, so that no call is found inside it. */
+    private static final Pattern VOLATILE_SQL = Pattern.compile("(\\b(?:random|sleep_ms|error|" + PgCatalog.PREFIX
+            + "\\w+)\\(|\"(?:pg_catalog|information_schema)\\.)|'[^']*+'|\"[^\"]*+\"");
 
     private SubqueryTranslator() {}
 
@@ -120,6 +120,6 @@ final class SubqueryTranslator {
     }
 
     static boolean mayBeVolatile(String sql) {
-        return VOLATILE_SQL.matcher(sql).find();
+        return VOLATILE_SQL.matcher(sql).results().anyMatch(match -> match.group(1) != null);
     }
 }
