@@ -26,7 +26,19 @@ A model that read the change suspected two silent errors, which 0.6.0 has too.
 Refusing every ignored directory beside an absent column would be the simpler rule, but it stops appends under `year=2024/` that omit a column, which 0.6.0 documents. `site=7/` therefore still
 stores NULL in a `meter_id` that is not a series column, with two notices. Cost: daily files under the hour of their ingestion need `--time-column`, unless the table has dates.
 
-A model that tested these fixes found needless refusals. `period=1/` now counts as a time of day only if the load has one date or a repeated one, a local midnight may lie under its hour of UTC, a directory
+A model that tested these fixes found needless refusals. For a new table, `period=1/` now counts as a time of day only if the load has one date or a repeated one, a local midnight may lie under its hour of UTC, a directory
 such as `day=05/` is never a misnamed `day_type`, and `--columns` can list the directories of a file without a header.
 
 The script `partition_time_stores_footer` rejects a right behavior: its file is refused for lack of `--time-column`, as 0.6.0 did, but it accepts only a refusal that names the total.
+
+## Period directories replaced midnights
+
+Found by a model that tested the exemption for fiscal periods. `load --replace` of dates under `period=11/`, `h=05/` or `period=05%3A30/` overwrote the midnight readings of a half-hourly table.
+
+Cause: one row for each date, or a value that is not a number, counted as evidence of a fiscal period, but a partition by period of the day has the same bytes. Fix: the exemption applies only where no stored
+midnight can be replaced, which is in a new table or if the directory is a series column, and never to a clock time. It no longer requires one row for each date, which refused files of several series.
+A directory with a date, such as `load_dt=2024-01-05/`, is also no longer a misnamed numeric column, such as `load_factor`.
+
+Tests: `refusesToAppendMidnightsUnderAPeriodDirectory`, `newTableOfSeveralSeriesStoresAPeriodDirectory`, `dateDirectoryIsNoMisnamedNumericColumn`.
+
+Cost: an append to a timestamp column under a fiscal period needs `--time-column`. `week=01/` beside an absent `weekday` stays refused, since an exemption would store NULL in an absent `week_no`.

@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,8 +105,10 @@ final class ColumnMapping {
             }
             String absentName = schema.columns().get(index).name();
             boolean isSeriesColumn = seriesColumns.contains(index);
+            ColumnType absentType = schema.columns().get(index).type();
             List<String> candidateNames = ignoredNames.stream()
-                    .filter(name -> isSeriesColumn || ColumnNames.areRelated(name, absentName))
+                    .filter(name -> isSeriesColumn
+                            || (ColumnNames.areRelated(name, absentName) && canFillColumn(file, name, absentType)))
                     .toList();
             if (!candidateNames.isEmpty()) {
                 List<String> allNames = new ArrayList<>(file.layout().getFileColumnNames());
@@ -118,6 +121,12 @@ final class ColumnMapping {
                         LoadOptions.formatOption("--columns", String.join(",", allNames)));
             }
         }
+    }
+
+    /** Returns false if the directory {@code name} has an ISO date, and {@code type} is numeric. */
+    private static boolean canFillColumn(SourceFile file, String name, ColumnType type) {
+        boolean isNumeric = type.isInteger() || type == ColumnType.DOUBLE_PRECISION || type == ColumnType.REAL;
+        return !isNumeric || !file.directoryColumns().findValue(name).orElse("").matches("\\d{4}-\\d\\d-\\d\\d");
     }
 
     /** Such a directory partitions by time, although columns such as day_type share its name. */

@@ -257,10 +257,7 @@ final class TimeColumnCheck {
         }
         String value = directories.findValue(name).orElseThrow();
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
-        boolean hasOneRowPerDate =
-                rows.size() > 1 && rows.size() == sample.getGroups().size();
-        if ((AMBIGUOUS_DIRECTORY_NAME.matcher(name).matches() && (hasOneRowPerDate || !value.matches("\\d+")))
-                || rows.stream().allMatch(row -> isInUtcHour(row, value))) {
+        if (isLabelDirectory(sample, name, value) || rows.stream().allMatch(row -> isInUtcHour(row, value))) {
             return;
         }
         List<String> clockNames = RowLayout.findClockColumns(
@@ -290,6 +287,17 @@ final class TimeColumnCheck {
                     }
                     reportProblem(problem, true);
                 });
+    }
+
+    /**
+     * Returns whether the directory {@code name} is read as a fiscal period or a horizon. That requires that its rows cannot replace stored midnights: the table
+     * is new, or {@code name} is a series column. {@link #reportRepeats} refuses directories that separate the rows of one date.
+     */
+    private boolean isLabelDirectory(KeySample sample, String name, String value) {
+        return AMBIGUOUS_DIRECTORY_NAME.matcher(name).matches()
+                && (file.isNewTable() || encoder.getSeriesSources().contains(ColumnNames.findIndex(names, name)))
+                && !isTimeOfDay(value)
+                && (sample.getGroups().size() > 1 || !value.matches("\\d+"));
     }
 
     /** Returns whether the time of {@code row} has an offset, and lies in {@code hour} of UTC, as a local midnight does in a data set that is partitioned by UTC. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionedFilesTest {
     private static final String CONTENT = "ts,v\n1,2.5\n";
@@ -216,7 +218,7 @@ class PartitionedFilesTest {
     }
 
     @Test
-    void periodDirectoryIsATimeOfDayOnlyIfDatesRepeat() throws Exception {
+    void periodDirectoryOfANewTableIsATimeOfDayIfDatesRepeat() throws Exception {
         String content = "date,v\n2024-01-01,0\n2024-01-02,1\n";
         List<Path> files = List.of(writeFile("period=1", content), writeFile("period=2", content));
 
@@ -225,6 +227,83 @@ class PartitionedFilesTest {
         assertThatThrownBy(() -> LoadedFile.loadFiles(
                         createDateSchema(ColumnType.TIMESTAMP), List.of(), List.of(), List.of(), files))
                 .hasMessageContaining("--period-column period");
+        assertThatThrownBy(() -> LoadedFile.loadFiles(null, List.of(), List.of(), List.of(), files))
+                .hasMessageContaining("--period-column period");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"period=11, 05:00", "period=P11, 05:00", "h=05, 05:00", "period=05%3A30, 05:30"})
+    void refusesToAppendMidnightsUnderAPeriodDirectory(String directories, String expectedTime) throws Exception {
+        Path file = writeFile(directories, "date,v\n2024-01-01,0\n2024-01-02,1\n");
+        TableSchema schema = createDateSchema(ColumnType.TIMESTAMP);
+
+        String message = catchThrowable(() -> loadIntoTable(schema, file)).getMessage();
+        LoadedFile result =
+                loadIntoTable(schema, file, LoadedFile.extractOptions(message.replace("MINUTES", "30"), " pass "));
+
+        assertThat(result.getTime(result.rows().getFirst())).hasToString("2024-01-01T" + expectedTime);
+        assertThat(loadIntoTable(schema, file, "--time-column=date").rows()).hasSize(2);
+        assertThat(loadIntoTable(createDateSchema(ColumnType.DATE), file).rows())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"period=3", "h=1"})
+    void newTableOfSeveralSeriesStoresAPeriodDirectory(String directories) throws Exception {
+        Path file = writeFile(directories, "meter,date,v\na,2024-01-01,1.5\nb,2024-01-01,2.5\na,2024-01-02,3.5\n");
+
+        assertThat(LoadedFile.loadFile(null, List.of(), List.of("meter"), file).rows())
+                .hasSize(3);
+    }
+
+    @Test
+    void appendsDatesUnderADirectoryOfTheSeriesColumn() throws Exception {
+        TableSchema schema = new TableSchema(
+                List.of(
+                        new Column("date", ColumnType.TIMESTAMP),
+                        new Column("v", ColumnType.DOUBLE_PRECISION),
+                        new Column("h", ColumnType.INTEGER)),
+                0);
+        Path file = writeFile("h=2", "date,v\n2024-01-01,0\n2024-01-02,1\n");
+
+        assertThat(LoadedFile.loadWithSeriesColumns(schema, List.of(2), file).rows())
+                .hasSize(2);
+    }
+
+    @Test
+    void dateDirectoryIsNoMisnamedNumericColumn() throws Exception {
+        Path file = writeFile("meter_dt=2024-01-05", CONTENT);
+
+        assertThat(loadIntoTable(SCHEMA, file).rows()).containsExactly("1|2.5|NULL");
+        assertThatThrownBy(() -> loadIntoTable(createSchemaWith("meter"), file)).hasMessageContaining("--columns");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a fiscal period has the bytes of a period of the day",
+            withExceptions = InvalidInputException.class)
+    void appendsTimestampsUnderAFiscalPeriod() throws Exception {
+        Path file = writeFile("period=3", "date,v\n2024-03-01,0\n");
+
+        assertThat(loadIntoTable(createDateSchema(ColumnType.TIMESTAMP), file).rows())
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the names week and weekday are related", withExceptions = InvalidInputException.class)
+    void weekDirectoryIsNoMisnamedWeekday() throws Exception {
+        assertThat(loadIntoTable(createSchemaWith("weekday"), writeFile("week=01", CONTENT))
+                        .rows())
+                .containsExactly("1|2.5|NULL");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the names site and meter_id are unrelated", withExceptions = AssertionError.class)
+    void refusesToIgnoreDirectoryWithAnUnrelatedName() throws Exception {
+        Path file = writeFile("site=7", CONTENT);
+
+        assertThatThrownBy(() -> loadIntoTable(createSchemaWith("meter_id"), file))
+                .hasMessageContaining("--columns");
     }
 
     @Test
