@@ -40,3 +40,6 @@
 **Tests.** More cases of that test, and of `acceptsAParameterWhoseTypeKeepsEachAssignedValue`.
 
 **Cost.** Such an UPDATE is analyzed twice more when it is prepared, and an INSERT once. `SET day = ($1), ts = ($1)`, which stored the right values, is refused as in PostgreSQL.
+
+The final check of the promises found two more. A use in an UPDATE's FROM clause was not counted, so `ts` got midnight; it now counts like one in the condition. A `double precision` still counts as wider than a `bigint`,
+which rounds above 2^53. Reversing that would refuse fractions in `SET value = $1 WHERE id > $1`, and was not tried (`ParameterTypeTest.refusesAParameterWhoseTypeWouldRoundALongInteger` is expected to fail).

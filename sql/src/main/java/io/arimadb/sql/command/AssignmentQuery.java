@@ -133,7 +133,7 @@ final class AssignmentQuery {
                                 .filter(sql -> !isParameter(sql))
                                 .map(sql -> "(" + sql + ")"))
                 .toList();
-        int[] sharedIndexes = expressions.stream()
+        int[] sharedIndexes = Stream.concat(Stream.of(from), expressions.stream())
                 .flatMapToInt(AssignmentQuery::streamParameterIndexes)
                 .filter(index -> index >= 0
                         && index < parameterTypes.size()

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undeclared parameter has the type of its first use, as in PostgreSQL 15. */
 class ParameterTypeTest extends SqlTestBase {
@@ -94,10 +95,22 @@ class ParameterTypeTest extends SqlTestBase {
         UPDATE t SET ts = ($1), day = coalesce($1, day)                             | TIMESTAMPTZ
         UPDATE t SET ts = coalesce($1, ts), day = $1                                | TIMESTAMPTZ
         UPDATE t SET day = $1 WHERE ts < $1                                         | TIMESTAMPTZ
+        UPDATE t SET day = $1, ts = s.x FROM (SELECT $1::timestamptz AS x) AS s     | TIMESTAMPTZ
         UPDATE t SET price = $1 WHERE $1 > 0                                        | NUMERIC
         """)
     void acceptsAParameterWhoseTypeKeepsEachAssignedValue(String sql, PgType expectedType) throws Exception {
         assertThat(describeParameter(sql)).isEqualTo(expectedType);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a double counts as wider than a bigint", withExceptions = AssertionError.class)
+    void refusesAParameterWhoseTypeWouldRoundALongInteger() throws Exception {
+        execute("CREATE TABLE counters (ts timestamp, estimate float8, total bigint)");
+        try {
+            assertRefusesParameter("UPDATE counters SET estimate = $1, total = coalesce($1, total)");
+        } finally {
+            execute("DROP TABLE counters");
+        }
     }
 
     @Test
