@@ -30,3 +30,9 @@ Release 0.6.0 and 2ce592d3 ran `time-basics`, `time-statements` and `time-featur
 | A one-row INSERT, p50 in ms | 28 (28 to 40) | 35 (35 to 44) |
 
 A second measure of those INSERTs, 300 in a row, was equal: 6.8 and 6.5 s.
+
+## Checks that shared one machine
+
+Three runs of `arimadb check`, two of the black-box check, the surveys and the regression cases began together on 9416c118, at a load of up to 390 on 32 cores. That was a mistake. Linux shares the processors among sessions, and each case had its own,
+so the sixty JVMs of the other checks got about three cores. The black-box check with seed 66309 **failed**: with one coordinator erased, the other two missed each other's deadlines, and no write succeeded for 240 s.
+Two cases that had passed on 2ce592d3 failed then too, one by a timeout and one by misplaced blocks. The cluster has no defense against coordinators without processor time; see the known issues.
