@@ -33,6 +33,9 @@ A second measure of those INSERTs, 300 in a row, was equal: 6.8 and 6.5 s.
 
 ## Checks that shared one machine
 
-Three runs of `arimadb check`, two of the black-box check, the surveys and the regression cases began together on 9416c118, at a load of up to 390 on 32 cores. That was a mistake. Linux shares the processors among sessions, and each case had its own,
-so the sixty JVMs of the other checks got about three cores. The black-box check with seed 66309 **failed**: with one coordinator erased, the other two missed each other's deadlines, and no write succeeded for 240 s.
-Two cases that had passed on 2ce592d3 failed then too, one by a timeout and one by misplaced blocks. The cluster has no defense against coordinators without processor time; see the known issues.
+Three runs of `arimadb check`, two of the black-box check, the surveys and the regression cases began together on 9416c118, at a load of up to 390 on 32 cores. That was a mistake.
+The black-box check **failed** with seeds 52817 and 66309: with one coordinator down, no write succeeded for 240 s. In the logs of the second, the other two missed each other's deadlines about fifty times, and kept no leader.
+Linux shares the processors among sessions. The checks' proxies, which carry all traffic between the nodes, shared one with the surveys, so starved proxies are the likely cause.
+
+The surveys found nothing: 1,200 pairs without gaps, 720 with gaps and 338 of dirty series, whose largest error was 3.3e-7. Three cases that had passed on 2ce592d3 failed in that load:
+one by a timeout, one by misplaced blocks, and one because a task that exceeds its container had five workers killed instead of four.
